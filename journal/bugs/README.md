@@ -37,7 +37,7 @@ By ID. The sections after this one have the earlier releases' bugs.
 - [check6-1: a restore emptied the training sample by the backup's retention](0.4.1/check6-1-restore-empties-the-training-sample.md)
 - [check6-2: a backfilled payment expired unread while the join was down (partly open)](0.4.1/check6-2-backfill-expires-while-the-join-is-down.md)
 - [core2-1: a snapshot hides a loss in two zones (open)](0.4.1/core2-1-snapshot-hides-loss-in-two-zones.md)
-- [core2-2: with TLS, a machine whose clock is far behind never rejoins (open)](0.4.1/core2-2-tls-with-a-wrong-clock.md)
+- [core2-2: with TLS, a machine whose clock was far off never rejoined](0.4.1/core2-2-tls-with-a-wrong-clock.md)
 - [core2-3: after a correction of the clocks, every aggregate was missing for hours](0.4.1/core2-3-clock-correction-disables-aggregates.md)
 - [core2-4: `clock confirm` made the next attempt of a recent payment late](0.4.1/core2-4-attempt-after-clock-confirm.md)
 - [core2-5: an attempt overwrote another use of its id in the aggregates](0.4.1/core2-5-attempt-overwrites-other-use.md)

@@ -14,6 +14,7 @@ import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.config.ClusterSpec;
 import labeljoin.core.config.NodeSpec;
 import labeljoin.core.runtime.NodeContext;
+import labeljoin.core.runtime.StepVerifier;
 import labeljoin.node.Node;
 import labeljoin.node.NodeServices;
 import labeljoin.node.role.RoleHandover;
@@ -135,6 +136,9 @@ public final class NodeProcess implements AutoCloseable {
             network,
             metrics,
             firstStartCheck.confirmFirstStart(dataDirectory, logParent));
+    if (tls != null) {
+      tls.setVerifiedClock(() -> readVerifiedWallMillis(context));
+    }
     ProcessMetrics.register(context.getMetrics(), dataDirectory, logParent);
 
     context
@@ -185,6 +189,13 @@ public final class NodeProcess implements AutoCloseable {
             : ApiServer.start(scorer, resources),
         node.handover(),
         guard);
+  }
+
+  private static long readVerifiedWallMillis(NodeContext context) {
+    StepVerifier.State state = context.getClusterClock().getStepVerifier().getState();
+    return state == null
+        ? Long.MAX_VALUE
+        : context.getClock().getMonotonicMillis() + state.offsetMillis();
   }
 
   /** Only as many of them serve as the load needs; see journal/decisions/client-threads.md. */

@@ -125,7 +125,7 @@ public final class PeerNetwork implements Network, AutoCloseable {
                 credentials ->
                     SslContextBuilder.forClient()
                         .keyManager(credentials.key(), credentials.chain())
-                        .trustManager(credentials.authorities())
+                        .trustManager(tls.createPeerTrustManager(credentials))
                         .endpointIdentificationAlgorithm("HTTPS")
                         .build());
     listen(
@@ -134,7 +134,7 @@ public final class PeerNetwork implements Network, AutoCloseable {
             : tls.deriveValue(
                 credentials ->
                     SslContextBuilder.forServer(credentials.key(), credentials.chain())
-                        .trustManager(credentials.authorities())
+                        .trustManager(tls.createPeerTrustManager(credentials))
                         .clientAuth(ClientAuth.REQUIRE)
                         .build()));
   }

@@ -68,7 +68,7 @@ public record Credentials(
     return Math.min(getExpiries(chain).getMin(), getExpiries(authorities).getMax());
   }
 
-  public X509TrustManager createTrustManager() throws GeneralSecurityException, IOException {
+  private X509TrustManager createTrustManager() throws GeneralSecurityException, IOException {
     KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
     store.load(null, null);
     for (X509Certificate authority : authorities) {

@@ -7,7 +7,9 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import javax.net.ssl.X509TrustManager;
 import labeljoin.core.config.NodeSpec;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -52,6 +54,7 @@ public final class NodeTls {
   private final NodeSpec self;
   private final List<Derived<?>> derivedValues = new ArrayList<>();
   private volatile Credentials credentials;
+  private volatile LongSupplier verifiedWallMillis = () -> Long.MAX_VALUE;
   private @Nullable String loggedFailure;
 
   public NodeTls(TlsFiles files, NodeSpec self) throws IOException {
@@ -66,6 +69,23 @@ public final class NodeTls {
 
   public Credentials getCredentials() {
     return credentials;
+  }
+
+  /**
+   * Makes a peer's certificate expire only once the cluster's verified time has passed its end too,
+   * since the machine's clock may be ahead.
+   *
+   * @param wallMillis returns {@link Long#MAX_VALUE} while that time is unknown
+   */
+  public void setVerifiedClock(LongSupplier wallMillis) {
+    verifiedWallMillis = wallMillis;
+  }
+
+  /** Returns the validator of other nodes' certificates, for the authorities of {@code trusted}. */
+  public X509TrustManager createPeerTrustManager(Credentials trusted) {
+    return new PeerTrustManager(
+        trusted.authorities(),
+        () -> Math.min(System.currentTimeMillis(), verifiedWallMillis.getAsLong()));
   }
 
   /** Returns a supplier, which never blocks, of the value for the current credentials. */

@@ -16,7 +16,6 @@ import javax.net.ssl.TrustManager;
 import javax.net.ssl.X509ExtendedKeyManager;
 import javax.net.ssl.X509TrustManager;
 import labeljoin.core.config.NodeSpec;
-import labeljoin.server.security.Credentials;
 import labeljoin.server.security.NodeCertificates;
 import labeljoin.server.security.NodeTls;
 import org.apache.zookeeper.server.auth.X509AuthenticationProvider;
@@ -39,7 +38,7 @@ public final class CoordinatorTrust implements X509TrustManager {
     }
   }
 
-  /** Secures the quorum and election ports, and the connections to them. */
+  /** Secures the quorum and election ports, and the connections to every port. */
   public static final class QuorumContextSupplier implements Supplier<SSLContext> {
     @Override
     public SSLContext get() {
@@ -74,6 +73,12 @@ public final class CoordinatorTrust implements X509TrustManager {
     }
 
     @Override
+    public String chooseEngineClientAlias(
+        String[] keyTypes, Principal[] issuers, SSLEngine engine) {
+      return ALIAS;
+    }
+
+    @Override
     public String chooseServerAlias(String keyType, Principal[] issuers, Socket socket) {
       return ALIAS;
     }
@@ -97,7 +102,7 @@ public final class CoordinatorTrust implements X509TrustManager {
   private CoordinatorTrust() {}
 
   static void configure(NodeTls tls, Supplier<List<NodeSpec>> coordinators) {
-    settings = new Settings(tls, tls.deriveValue(Credentials::createTrustManager), coordinators);
+    settings = new Settings(tls, tls.deriveValue(tls::createPeerTrustManager), coordinators);
   }
 
   private static Settings getSettings() {

@@ -80,6 +80,9 @@ final class ZooKeeperSettings {
     ZKClientConfig config = new ZKClientConfig();
     if (secure) {
       config.setProperty(ZKClientConfig.SECURE_CLIENT, "true");
+      config.setProperty(
+          "zookeeper.ssl.context.supplier.class",
+          CoordinatorTrust.QuorumContextSupplier.class.getName());
       // The client calls its own process, at a bind address that the certificate need not name.
       config.setProperty("zookeeper.ssl.hostnameVerification", "false");
       config.setProperty(

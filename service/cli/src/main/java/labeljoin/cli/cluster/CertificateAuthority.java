@@ -175,12 +175,12 @@ record CertificateAuthority(Path certificateFile, Path keyFile) {
 
   private static X509v3CertificateBuilder beginCertificate(X500Name subject, KeyPair keys)
       throws GeneralSecurityException, IOException {
-    Instant notBefore = Instant.now().minus(Duration.ofDays(1));
+    // A client's or a peer's clock may be behind the issuer's by any amount.
     return new JcaX509v3CertificateBuilder(
             NAME,
             new BigInteger(120, new SecureRandom()),
-            Date.from(notBefore),
-            Date.from(notBefore.plus(VALIDITY)),
+            Date.from(Instant.EPOCH),
+            Date.from(Instant.now().plus(VALIDITY)),
             subject,
             keys.getPublic())
         .addExtension(
