@@ -311,7 +311,7 @@ public final class IndexBenchmark {
     Arrays.fill(omittedAnswers, OMITTED_ANSWER);
     ByteReader older = new ByteReader(omittedAnswers);
     for (ByteReader reader = new ByteReader(batch); reader.getRemaining() > 0; ) {
-      merger.setNextValues(traffic.getRecord(), reader, newer, older, 0);
+      merger.setNextValues(traffic.getRecord(), reader, newer, older, 0, 0);
     }
   }
 

@@ -36,6 +36,7 @@ final class RequestBatch implements Aggregates.Batch {
 
     private ByteReader[] olderAnswers = NO_ANSWERS;
     private long newerCut;
+    private long olderCut;
     private boolean isAnswered;
 
     Section(int slotIndex) {
@@ -54,6 +55,7 @@ final class RequestBatch implements Aggregates.Batch {
         if (isAnswered && routing.isRead(slotIndex)) {
           int newerIndex = answers.get(1).appliedCut() > answers.get(0).appliedCut() ? 1 : 0;
           newerCut = answers.get(newerIndex).appliedCut();
+          olderCut = answers.get(1 - newerIndex).appliedCut();
           newerAnswers = createReaders(answers.get(newerIndex), sectionIndex);
           olderAnswers = createReaders(answers.get(1 - newerIndex), sectionIndex);
         }
@@ -220,9 +222,10 @@ final class RequestBatch implements Aggregates.Batch {
         ByteReader older = selectReader(section.olderAnswers, position);
         AnswerMerger merger = routing.mergers().get();
         if (isWritten) {
-          merger.setNextValues(record, section.requests, newer, older, section.newerCut);
+          merger.setNextValues(
+              record, section.requests, newer, older, section.newerCut, section.olderCut);
         } else {
-          merger.mergeNext(section.requests, newer, older, section.newerCut);
+          merger.mergeNext(section.requests, newer, older, section.newerCut, section.olderCut);
         }
       }
     }

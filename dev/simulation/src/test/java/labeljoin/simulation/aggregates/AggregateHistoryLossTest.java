@@ -17,7 +17,6 @@ import labeljoin.testkit.SimulatedMachine;
 import labeljoin.testkit.Simulator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The copies of the aggregates after the join has lost or purged rows that they count. */
 class AggregateHistoryLossTest {
@@ -110,14 +109,13 @@ class AggregateHistoryLossTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "record-7: an erasure's purge ignores the cuts that the copies have applied",
-      withExceptions = AssertionError.class)
   void laggingCopiesKeepServingAfterAnErasure() {
     blockScansOfTheJoin();
-    startErasure("first");
+    ErasureProtocol.Status started = startErasure("first");
 
     assertThat(countMissingValuesAfterLag()).isZero();
+    waitForErasure(started);
+    assertThat(probeEachScorer()).containsOnly(201.0);
   }
 
   private void loseJoinPartitions() {

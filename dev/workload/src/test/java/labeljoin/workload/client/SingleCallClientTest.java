@@ -98,6 +98,19 @@ class SingleCallClientTest {
     }
   }
 
+  /** A zone has several scorers, and their silence shows only once each has had a request. */
+  @Test
+  void hedgesAgainIfTheHedgeAlsoMeetsASilentScorer() throws IOException {
+    List<AtomicInteger> silentCounts =
+        List.of(startScorer(SILENT), startScorer(SILENT), startScorer(SILENT));
+    startScorer(200);
+    try (ScoreClient client = connect(Duration.ofMillis(20), LONG)) {
+      while (silentCounts.stream().anyMatch(count -> count.get() == 0)) {
+        assertThat(client.score(REQUEST).join()).isEqualTo(REPLY);
+      }
+    }
+  }
+
   @Test
   void retriesOnAnotherScorerAfter503() throws IOException {
     AtomicInteger overloadedCount = startScorer(503);

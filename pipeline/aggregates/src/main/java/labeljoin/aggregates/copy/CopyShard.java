@@ -81,7 +81,7 @@ final class CopyShard {
             /* maxMemoryBytes= */ 0,
             context.getCluster().config().dedupeWindowMillis(),
             context.getClusterClock().toEventDuration(SLACK_WALL_MILLIS));
-    index.setLegacyPagesCondition(
+    index.setLegacyFormatsCondition(
         () -> copyContext.state().getProtocolVersion() < ProtocolVersions.RELEASE_0_4_1);
     initialMetadata = index.readMetadata();
     long windowMillis =

@@ -75,6 +75,7 @@ final class CutFollower {
   private long appliedCut;
   private long joinedCut;
   private boolean isBusy = true;
+  private boolean hasExpired;
 
   /** {@code onObsolete} is called, and nothing more is done, if a store cannot be continued. */
   CutFollower(
@@ -149,6 +150,13 @@ final class CutFollower {
     return !progressByShard.stream().allMatch(Progress::hasCurrentRules);
   }
 
+  /**
+   * Returns whether it has stopped, since the join has deleted changes that it has yet to apply.
+   */
+  boolean hasExpired() {
+    return hasExpired;
+  }
+
   void followCut(long cut) {
     joinedCut = Math.max(joinedCut, cut);
     if (!isBusy) {
@@ -183,7 +191,7 @@ final class CutFollower {
         cut -> startRange(oldest, cut),
         failure -> {
           if (failure.getCode() == ErrorCode.EXPIRED && appliedCut > 0) {
-            onObsolete.run();
+            hasExpired = true;
           } else {
             scheduleRetry(this::continueRanges);
           }
@@ -307,7 +315,9 @@ final class CutFollower {
   }
 
   private void handleFailure(ServiceException failure, Runnable retry) {
-    if (failure.getCode() == ErrorCode.EXPIRED || failure.getCode() == ErrorCode.NOT_FOUND) {
+    if (failure.getCode() == ErrorCode.EXPIRED && appliedCut > 0) {
+      hasExpired = true;
+    } else if (failure.getCode() == ErrorCode.EXPIRED || failure.getCode() == ErrorCode.NOT_FOUND) {
       onObsolete.run();
     } else {
       scheduleRetry(retry);

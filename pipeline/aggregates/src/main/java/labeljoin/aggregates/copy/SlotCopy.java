@@ -13,6 +13,8 @@ import labeljoin.aggregates.copy.AggregateProtocol.SyncRequest;
 import labeljoin.aggregates.placement.Layout;
 import labeljoin.aggregates.placement.Slot;
 import labeljoin.core.ServiceException;
+import labeljoin.core.cluster.ClusterState;
+import labeljoin.core.cluster.ProtocolVersions;
 import labeljoin.core.runtime.EventLoop;
 import labeljoin.core.runtime.NodeContext;
 import org.jspecify.annotations.Nullable;
@@ -73,6 +75,13 @@ final class SlotCopy {
             .map(nodeId -> new PeerLink(copyContext, loop, this, nodeId))
             .toList();
     loop.repeatMillis(CUT_SAMPLE_PERIOD_MILLIS, this::sampleAppliedCut);
+    loop.repeatMillis(
+        CUT_SAMPLE_PERIOD_MILLIS,
+        () -> {
+          if (follower.hasExpired() && !canServeUntilReplaced(copyContext.state())) {
+            onObsolete.run();
+          }
+        });
   }
 
   void start() {
@@ -113,9 +122,17 @@ final class SlotCopy {
     return follower.getAppliedCut();
   }
 
-  /** See {@link CutFollower#isOutdated}. */
+  /** Returns whether the controller should move the slot to new copies. */
   boolean isOutdated() {
-    return follower.isOutdated();
+    return follower.isOutdated() || (follower.hasExpired() && isInSync());
+  }
+
+  /**
+   * A copy that cannot follow the join answers as it does while the join is down. Its peers have
+   * often lagged with it, so to empty it would leave the slot without values.
+   */
+  private boolean canServeUntilReplaced(ClusterState state) {
+    return isInSync() && state.getProtocolVersion() >= ProtocolVersions.RELEASE_0_4_1;
   }
 
   private boolean isInSync() {

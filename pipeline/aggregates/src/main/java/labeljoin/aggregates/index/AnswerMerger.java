@@ -17,6 +17,7 @@ import labeljoin.core.record.PredictionRecord;
  * answer: 0 (u8) | length (varint) | the {@link Parts} of a small key; another copy may have further rows
  *       | 1 (u8) | the values of a large key or of a series of frauds, by that copy alone (f64)
  *       | 2 (u8): omitted, since the other copy's answer suffices
+ *       | 3 (u8) | as 0, but without the key's many tombstones; from protocol version 6
  * </pre>
  *
  * <p>Two copies may answer one key in different forms: a list becomes a tree only when a read or a
@@ -26,6 +27,7 @@ public final class AnswerMerger {
   static final int PARTS = 0;
   static final int VALUES = 1;
   static final int OMITTED = 2;
+  static final int LIVE_ROWS = 3;
 
   private static final int ID_FILTER_WORD_COUNT = 64;
 
@@ -65,8 +67,9 @@ public final class AnswerMerger {
       ByteReader requests,
       ByteReader newer,
       ByteReader older,
-      long newerCut) {
-    double[] values = mergeNext(requests, newer, older, newerCut);
+      long newerCut,
+      long olderCut) {
+    double[] values = mergeNext(requests, newer, older, newerCut, olderCut);
     query.series.setValues(record, values);
   }
 
@@ -76,9 +79,10 @@ public final class AnswerMerger {
    *
    * @param newer the answers of the copy that has applied no fewer cuts
    * @param newerCut the cut that it has applied
+   * @param olderCut the cut that the other copy has applied
    */
   public double[] mergeNext(
-      ByteReader requests, ByteReader newer, ByteReader older, long newerCut) {
+      ByteReader requests, ByteReader newer, ByteReader older, long newerCut, long olderCut) {
     requests.skip(KeyRows.KEY_BYTES);
     query = Query.readQuery(queries, requests);
     int newerStart = skipAnswer(newer);
@@ -94,12 +98,30 @@ public final class AnswerMerger {
         return query.values;
       }
     }
+    Rows newerRows = readRows(newer, newerStart, newerLists);
     mergeRows(
-        readRows(newer, newerStart, newerLists),
-        readRows(older, olderStart, olderLists),
-        newerKind == PARTS ? newerCut : 0);
-    computeValues();
+        newerRows, readRows(older, olderStart, olderLists), hasRows(newerKind) ? newerCut : 0);
+    if (newerKind == LIVE_ROWS && olderCut < newerCut && hasScorerRowOutside(newerRows)) {
+      // The newer copy has either missed that row, or removed it in a cut that the older one lacks.
+      Arrays.fill(query.values, Double.NaN);
+    } else {
+      computeValues();
+    }
     return query.values;
+  }
+
+  private static boolean hasRows(int kind) {
+    return kind == PARTS || kind == LIVE_ROWS;
+  }
+
+  /** Returns whether a merged row is from a scorer, and not among {@code rows}. */
+  private boolean hasScorerRowOutside(Rows rows) {
+    for (int row = 0; row < merged.getCount(); row++) {
+      if (merged.getCut(row) == 0 && rows.findRow(merged.getTime(row), merged.getId(row)) < 0) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**
@@ -119,7 +141,7 @@ public final class AnswerMerger {
   private int skipAnswer(ByteReader answers) {
     int start = answers.getPosition();
     int kind = answers.readUnsignedByte();
-    if (kind == PARTS) {
+    if (hasRows(kind)) {
       RowCodec.skipRows(answers);
     } else if (kind == VALUES) {
       answers.skip(Double.BYTES * query.values.length);
@@ -145,7 +167,7 @@ public final class AnswerMerger {
   }
 
   private Rows readRows(ByteReader answers, int start, RowList[] lists) {
-    if (answers.getArray()[start] != PARTS) {
+    if (!hasRows(answers.getArray()[start])) {
       return noRows;
     }
     ByteReader reader =

@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes what one copy knows of a request's key, as {@link AnswerMerger} reads it. */
 final class AnswerWriter implements Query.DistinctSource {
+  /** An erasure, or attempts with other times, can leave any number of tombstones. */
+  private static final int MAX_LISTED_TOMBSTONE_COUNT = 256;
+
   final Query query;
   private final Series series;
   private final TreeStorage storage;
@@ -45,7 +48,7 @@ final class AnswerWriter implements Query.DistinctSource {
         list.rows,
         list.rows.findFirstRowAfter(Math.min(query.getTime(), getFromTime())),
         list.rows.findFirstRowAfter(query.getTime()));
-    writeListedRows(answers);
+    writeListedRows(AnswerMerger.PARTS, answers);
   }
 
   /**
@@ -79,8 +82,17 @@ final class AnswerWriter implements Query.DistinctSource {
       writeValues(answers);
       return;
     }
-    tree.collectRows(getFromTime(), query.getTime(), Integer.MAX_VALUE, listedRows);
-    writeListedRows(answers);
+    int maxCount =
+        storage.requiresLegacyFormats.getAsBoolean()
+            ? Integer.MAX_VALUE
+            : (int) rowCount + MAX_LISTED_TOMBSTONE_COUNT;
+    tree.collectRows(getFromTime(), query.getTime(), maxCount, listedRows);
+    if (listedRows.getCount() < maxCount) {
+      writeListedRows(AnswerMerger.PARTS, answers);
+    } else {
+      tree.collectLiveRows(getFromTime(), query.getTime(), listedRows);
+      writeListedRows(AnswerMerger.LIVE_ROWS, answers);
+    }
   }
 
   @Override
@@ -104,8 +116,8 @@ final class AnswerWriter implements Query.DistinctSource {
     writeValues(answers);
   }
 
-  private void writeListedRows(ByteWriter answers) {
-    answers.writeByte(AnswerMerger.PARTS);
+  private void writeListedRows(int kind, ByteWriter answers) {
+    answers.writeByte(kind);
     int lengthOffset = RowCodec.reserveLength(answers);
     Parts.writeRows(Parts.LIST, series, listedRows, answers);
     RowCodec.setLength(answers, lengthOffset);

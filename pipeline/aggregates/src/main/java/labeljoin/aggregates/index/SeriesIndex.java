@@ -18,6 +18,7 @@ import labeljoin.core.aggregate.Series;
 import labeljoin.core.aggregate.SeriesKey;
 import labeljoin.core.format.ByteReader;
 import labeljoin.core.format.ByteWriter;
+import labeljoin.core.format.Codec;
 import labeljoin.core.runtime.EventLoop;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +43,9 @@ public final class SeriesIndex {
   private static final int TYPICAL_ROW_BYTES = 24;
   private static final int EXPIRED_LEAVES_PER_VISIT = 32;
   private static final int MAX_RETAINED_ANSWER_BYTES = 1 << 20;
+
+  /** A batch's further requests get no values. Only rows of very many inputs reach this. */
+  private static final int MAX_ANSWER_BYTES = Codec.MAX_MESSAGE_BYTES / 8;
 
   private final IndexRules rules;
   private final HashStore store;
@@ -175,7 +179,8 @@ public final class SeriesIndex {
             new ByteReader(encoded),
             new ByteReader(answers.getArray()),
             new ByteReader(answers.getArray()),
-            0)
+            /* newerCut= */ 0,
+            /* olderCut= */ 0)
         .clone();
   }
 
@@ -224,7 +229,7 @@ public final class SeriesIndex {
     long low = reader.readLong();
     Query query = Query.readQuery(queries, reader);
     AnswerWriter writer = answerWriters[query.series.getIndex()];
-    if (query.getTime() < storage.bounds.minRequestTime()) {
+    if (query.getTime() < storage.bounds.minRequestTime() || output.getSize() > MAX_ANSWER_BYTES) {
       writer.writeMissingValues(output);
       return true;
     }
@@ -389,10 +394,10 @@ public final class SeriesIndex {
 
   /**
    * While {@code isRequired} is true, new trees get the pages of release 0.4.0, which lack the
-   * {@linkplain Totals#getColumnCount precise totals}.
+   * {@linkplain Totals#getColumnCount precise totals}, and answers have all their tombstones.
    */
-  public void setLegacyPagesCondition(BooleanSupplier isRequired) {
-    storage.requiresLegacyPages = isRequired;
+  public void setLegacyFormatsCondition(BooleanSupplier isRequired) {
+    storage.requiresLegacyFormats = isRequired;
   }
 
   /** {@code metadata} becomes durable together with every earlier change. */

@@ -208,6 +208,29 @@ final class SeriesTree extends RowTable {
         });
   }
 
+  /** Sets {@code output} to the live rows in {@code (fromTime, toTime]}. */
+  void collectLiveRows(long fromTime, long toTime, Rows output) {
+    output.clear(series.getValueCount());
+    visitRange(
+        fromTime,
+        toTime,
+        new Visitor() {
+          @Override
+          public boolean takeChild(Page parent, int index) {
+            return parent.rows.getValue(index, Totals.ROW_COUNT) == 0;
+          }
+
+          @Override
+          public void visitRows(Rows rows, int fromRow, int toRow) {
+            for (int row = fromRow; row < toRow; row++) {
+              if (!rows.isRemoved(row)) {
+                output.addRows(rows, row, row + 1);
+              }
+            }
+          }
+        });
+  }
+
   @Override
   boolean hasLiveRow(long time, long id) {
     Rows rows = findLeaf(time, id).rows;

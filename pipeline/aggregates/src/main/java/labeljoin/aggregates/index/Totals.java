@@ -25,7 +25,7 @@ final class Totals {
   static final int LAST_CHANGE_TIME = 2;
   static final int MIN_EVENT_TIME = 3;
   private static final int UNRESOLVED_TIME = 4;
-  private static final int ROW_COUNT = 5;
+  static final int ROW_COUNT = 5;
   private static final int FIRST_FIELD = 6;
 
   long minTime;

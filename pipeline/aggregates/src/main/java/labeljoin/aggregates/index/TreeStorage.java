@@ -32,7 +32,7 @@ final class TreeStorage {
    */
   long minRequestRowTime;
 
-  BooleanSupplier requiresLegacyPages = () -> false;
+  BooleanSupplier requiresLegacyFormats = () -> false;
 
   /** Unless it is set, a read may throw {@link ColdReadException}. */
   boolean mayBlock;
@@ -69,7 +69,7 @@ final class TreeStorage {
   }
 
   Rows createInnerRows(Series series) {
-    return new Rows(Totals.getColumnCount(series, !requiresLegacyPages.getAsBoolean()));
+    return new Rows(Totals.getColumnCount(series, !requiresLegacyFormats.getAsBoolean()));
   }
 
   Page readRoot(Series series, ByteReader value) {

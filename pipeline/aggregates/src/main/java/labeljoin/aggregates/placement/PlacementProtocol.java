@@ -47,7 +47,8 @@ public final class PlacementProtocol {
   /**
    * The state of one copy. It lacks no batch of the peers {@code syncedPeerIds}.
    *
-   * @param isOutdated whether it was built before protocol version 6, and may have extra rows
+   * @param isOutdated whether it was built before protocol version 6, and may have extra rows, or
+   *     can no longer follow the join
    */
   public record CopyReport(
       long slotId, long appliedCut, List<String> syncedPeerIds, boolean isOutdated) {}

@@ -2,15 +2,16 @@ package labeljoin.aggregates.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import labeljoin.core.aggregate.KeyRows;
 import labeljoin.core.config.ConfigParser;
+import labeljoin.core.format.Codec;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.core.record.Schema;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A batch buffers its answers, so the size of one must not grow with its key's history. */
 class AnswerSizeTest {
@@ -41,10 +42,34 @@ class AnswerSizeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "volume-4: a key with few live rows answers with all of its tombstones",
-      withExceptions = AssertionError.class)
   void theAnswerOfAnErasedLargeKeyIsSmall() {
+    erasePayments();
+
+    assertThat(measureAnswerBytes()).isLessThan(MAX_ANSWER_BYTES);
+  }
+
+  @Test
+  void anAnswerHasTheFormOfRelease040UntilTheUpgradeIsFinalized() {
+    erasePayments();
+    fixture.index.setLegacyFormatsCondition(() -> true);
+
+    assertThat(fixture.writeAnswers(List.of(createRow(PAYMENT_COUNT, 0)), null))
+        .startsWith(AnswerMerger.PARTS);
+  }
+
+  @Test
+  void theAnswersOfABatchFitIntoAMessage() {
+    erasePayments();
+    fixture.index.setLegacyFormatsCondition(() -> true);
+    List<KeyRows> requests = Collections.nCopies(512, createRow(PAYMENT_COUNT, 0));
+
+    assertThat(fixture.writeAnswers(requests, null).length).isLessThan(Codec.MAX_MESSAGE_BYTES / 4);
+    List<double[]> values = fixture.answerRequests(requests);
+    assertThat(values.getFirst()[0]).isZero();
+    assertThat(values.getLast()[0]).isNaN();
+  }
+
+  private void erasePayments() {
     for (int time = 0; time < PAYMENT_COUNT; time++) {
       KeyRows erasure = createRow(time, 2);
       long id = erasure.rows().getId(0);
@@ -52,8 +77,6 @@ class AnswerSizeTest {
       erasure.rows().addRow(time, id, Integer.MAX_VALUE, 2, true);
       fixture.index.applyChange(erasure);
     }
-
-    assertThat(measureAnswerBytes()).isLessThan(MAX_ANSWER_BYTES);
   }
 
   private int measureAnswerBytes() {

@@ -53,7 +53,7 @@ final class IndexFixture {
   /** Stores the requests, and returns the values of each. */
   List<double[]> answerRequests(List<KeyRows> requests) {
     byte[] answers = writeAnswers(requests, null);
-    return mergeAnswers(requests, answers, answers, 0);
+    return mergeAnswers(requests, answers, answers, 0, 0);
   }
 
   /** Stores the requests, and returns this copy's answers: as a witness, if any are selected. */
@@ -67,12 +67,16 @@ final class IndexFixture {
   }
 
   List<double[]> mergeAnswers(
-      List<KeyRows> requests, byte[] newerAnswers, byte[] olderAnswers, long newerCut) {
+      List<KeyRows> requests,
+      byte[] newerAnswers,
+      byte[] olderAnswers,
+      long newerCut,
+      long olderCut) {
     ByteReader reader = new ByteReader(encodeBatch(requests));
     ByteReader newer = new ByteReader(newerAnswers);
     ByteReader older = new ByteReader(olderAnswers);
     return requests.stream()
-        .map(_ -> merger.mergeNext(reader, newer, older, newerCut).clone())
+        .map(_ -> merger.mergeNext(reader, newer, older, newerCut, olderCut).clone())
         .toList();
   }
 

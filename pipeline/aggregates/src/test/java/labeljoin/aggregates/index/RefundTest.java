@@ -97,7 +97,7 @@ class RefundTest {
   @Test
   void legacyPagesGiveNoRatioToARoundingErrorEither() {
     createIndex("float64");
-    fixture.index.setLegacyPagesCondition(() -> true);
+    fixture.index.setLegacyFormatsCondition(() -> true);
     for (int count = 0; count < 50; count++) {
       addAmounts(List.of(0.1, 0.2, -0.3));
     }

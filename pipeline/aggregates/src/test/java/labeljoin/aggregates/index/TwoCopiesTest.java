@@ -30,6 +30,7 @@ class TwoCopiesTest {
 
   private IndexFixture newer = createCopy();
   private IndexFixture older = createCopy();
+  private long olderCut = NEWER_CUT - 1;
 
   /** A merge has made the older copy build a tree, while the newer one still has a list. */
   @Test
@@ -117,6 +118,49 @@ class TwoCopiesTest {
     assertThat(countRows(REQUEST_TIME, null)).isNaN();
   }
 
+  /** Only the older copy has the erased payments' rows from scorers, or a newer payment. */
+  @Test
+  void aKeyWithManyTombstonesIsExactOrMissing() {
+    for (int seed = 0; seed < 100; seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      newer = createCopy();
+      older = createCopy();
+      int erasedCount = random.nextInt(200, 2000);
+      int rowCount = erasedCount + random.nextInt(200);
+      int unjoinedCount = random.nextInt(2);
+      int missedCount = random.nextInt(2);
+      boolean isLagging = random.nextBoolean();
+      importRowsWithFlushes(newer, 0, rowCount, 1, random);
+      eraseRows(newer, erasedCount, NEWER_CUT);
+      importRows(older, 0, unjoinedCount, 0);
+      importRowsWithFlushes(older, unjoinedCount, rowCount, 1, random);
+      importRows(older, rowCount, rowCount + missedCount, 0);
+      olderCut = isLagging ? 1 : NEWER_CUT;
+      eraseRows(older, isLagging ? 0 : erasedCount, NEWER_CUT);
+
+      double count = countRows(REQUEST_TIME, null);
+
+      // A lagging copy of a large key answers with values, so the newer copy's rows decide alone.
+      boolean isOlderLarge = isLagging && rowCount + missedCount > 256;
+      double expected = rowCount - erasedCount + (isOlderLarge ? 0 : missedCount);
+      boolean mayBeMissing = isLagging && unjoinedCount + missedCount > 0;
+      assertThat(count).as("seed %d", seed).isIn(expected, mayBeMissing ? Double.NaN : expected);
+    }
+  }
+
+  /** Attempts with other keys have left the tombstones, of which the older copy lacks the last. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRowThatOnlyOmittedTombstonesMayRemoveIsNeverCounted(boolean hasManyTombstones) {
+    int removedCount = hasManyTombstones ? 1000 : 200;
+    eraseRows(newer, removedCount, NEWER_CUT);
+    eraseRows(older, removedCount - 1, 1);
+    importRows(older, removedCount - 1, removedCount, 0);
+
+    assertThat(countRows(REQUEST_TIME, null))
+        .isEqualTo(Double.valueOf(hasManyTombstones ? Double.NaN : 0));
+  }
+
   /** The older copy is a witness, unless {@code selected} is null. */
   private double countRows(long time, @Nullable BitSet selected) {
     List<KeyRows> requests = List.of(createRow("probe", time, 0));
@@ -124,7 +168,8 @@ class TwoCopiesTest {
             requests,
             newer.writeAnswers(requests, null),
             older.writeAnswers(requests, selected),
-            NEWER_CUT)
+            NEWER_CUT,
+            olderCut)
         .getFirst()[0];
   }
 
