@@ -20,9 +20,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Routes the scoring requests of one event loop to scorers. A request goes to the next scorer that
  * is not excluded and has a free connection, or waits. It goes to another scorer if its
- * transmission fails, or once more if it has no reply after the hedge delay. Hedges are limited to
- * a share of the requests, so that they cannot double the load on a cluster that is slow
- * everywhere. A scorer that is far slower than another skips most of its turns.
+ * transmission fails, or once more if it has no reply after the hedge delay, and again whenever its
+ * newest scorer is silent. Hedges are limited to a share of the requests, so that they cannot
+ * double the load on a cluster that is slow everywhere. A scorer that is far slower than another
+ * skips most of its turns.
  *
  * <p>As rule 3 asks, each further transmission raises {@code attempt}, and only the reply to the
  * newest one is used.
@@ -55,9 +56,11 @@ final class ScoreDispatcher {
     }
   }
 
-  private record HedgeTimer(Pending pending, int transmissionCount, long sentNanos) {
+  /** With {@code watchedScorer}, it hedges only once that is silent, and else starts again. */
+  private record HedgeTimer(
+      Pending pending, int transmissionCount, long sentNanos, @Nullable ScorerPool watchedScorer) {
     HedgeTimer(Pending pending) {
-      this(pending, pending.transmissionCount, pending.lastSentNanos);
+      this(pending, pending.transmissionCount, pending.lastSentNanos, null);
     }
 
     boolean isObsolete() {
@@ -180,8 +183,13 @@ final class ScoreDispatcher {
         && (now - hedgeTimers.element().sentNanos() >= hedgeDelay.getNanos()
             || hedgeTimers.element().isObsolete())) {
       HedgeTimer timer = hedgeTimers.element();
-      if (!timer.isObsolete() && !timer.pending().hasFailed && !tryHedge(timer.pending())) {
-        break;
+      if (!timer.isObsolete() && !timer.pending().hasFailed) {
+        ScorerPool watched = timer.watchedScorer();
+        if (watched != null && !watched.isSilent(now, hedgeDelay.getNanos())) {
+          watchScorer(timer.pending(), watched);
+        } else if (!tryHedge(timer.pending())) {
+          break;
+        }
       }
       hedgeTimers.remove();
     }
@@ -195,6 +203,11 @@ final class ScoreDispatcher {
       }
     }
     sendWaiting();
+  }
+
+  /** A hedge or a duplicate may go to another scorer of a zone that has just failed. */
+  private void watchScorer(Pending pending, ScorerPool scorer) {
+    hedgeTimers.add(new HedgeTimer(pending, pending.transmissionCount, System.nanoTime(), scorer));
   }
 
   private @Nullable ScorerPool chooseScorer(@Nullable ScorerPool excluded) {
@@ -226,6 +239,9 @@ final class ScoreDispatcher {
         history == null ? null : history.beginScore(request, pending.modelVersion);
     long sentNanos = System.nanoTime();
     pending.lastSentNanos = sentNanos;
+    if (index > 0) {
+      watchScorer(pending, scorer);
+    }
     scorer.send(
         body,
         (status, reply, failure) -> {

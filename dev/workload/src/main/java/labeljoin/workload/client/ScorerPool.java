@@ -81,8 +81,11 @@ final class ScorerPool {
   }
 
   boolean isAvailable(long nowNanos, long hedgeDelayNanos) {
-    boolean isExcluded = outstandingCount > 0 && nowNanos - silentSinceNanos > hedgeDelayNanos;
-    return !freeConnections.isEmpty() && !isExcluded;
+    return !freeConnections.isEmpty() && !isSilent(nowNanos, hedgeDelayNanos);
+  }
+
+  boolean isSilent(long nowNanos, long hedgeDelayNanos) {
+    return outstandingCount > 0 && nowNanos - silentSinceNanos > hedgeDelayNanos;
   }
 
   /** Requires {@link #isAvailable}. */
