@@ -94,6 +94,7 @@ By ID. The sections after this one have the earlier releases' bugs.
 - [record-4: a backfilled payment got 200, and never a record or an example](0.4.1/record-4-backfill-expires-before-its-cut.md)
 - [record-5: the first label of an expired payment goes to the next use of its id (open)](0.4.1/record-5-label-of-an-expired-payment.md)
 - [record-6: manifests omitted some erased examples](0.4.1/record-6-manifests-omit-erased-examples.md)
+- [record-7: an erasure's purge emptied all three copies of the aggregates](0.4.1/record-7-purge-empties-every-copy.md)
 - [replica-1: a destroyed block of ZooKeeper's log stopped the cluster](0.4.1/replica-1-destroyed-block-of-zookeeper-log.md)
 - [replica-2: a torn group commit of ZooKeeper counted as damage](0.4.1/replica-2-torn-group-commit-counts-as-damage.md)
 - [replica-3, replica-8: an idle log kept erased and expired records](0.4.1/replica-3-idle-log-keeps-erased-records.md)
@@ -142,10 +143,12 @@ By ID. The sections after this one have the earlier releases' bugs.
 - [volume-1: `aggregates add` filled the disks to 0 bytes](0.4.1/volume-1-aggregates-fill-the-disks.md)
 - [volume-2: a full disk refused the watermarks that would free it](0.4.1/volume-2-full-disk-refuses-watermarks.md)
 - [volume-3: slow copies of aggregates made scores wait for seconds, and fail](0.4.1/volume-3-slow-copies-fail-scores.md)
+- [volume-4: every answer carried a key's tombstones](0.4.1/volume-4-answers-carry-every-tombstone.md)
 - [volume-5: after a latency spike, most values stayed missing](0.4.1/volume-5-window-stays-at-its-minimum.md)
 - [workflow-2: a customer's confirmation of a declined payment collapsed its segment's scores](0.4.1/workflow-2-confirmed-declines-skew-training.md)
 - [workflow-5: no form of an int64 category of LightGBM could be imported](0.4.1/workflow-5-lightgbm-integer-category.md)
 - [workflow-6: after a first import, `--decline-rate` approved everything until the next round](0.4.1/workflow-6-no-threshold-before-a-round.md)
+- [zone-1: a silent zone failed some of the gateways' requests](0.4.1/zone-1-silent-zone-fails-requests.md)
 
 ## Copies, snapshots and forks
 
