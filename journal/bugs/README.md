@@ -36,6 +36,7 @@ By ID. The sections after this one have the earlier releases' bugs.
 - [check5-4: `payments import` lost a dated label near the retention's limit](0.4.1/check5-4-import-loses-a-dated-label-near-the-retention.md)
 - [check6-1: a restore emptied the training sample by the backup's retention](0.4.1/check6-1-restore-empties-the-training-sample.md)
 - [check6-2: a backfilled payment expired unread while the join was down (partly open)](0.4.1/check6-2-backfill-expires-while-the-join-is-down.md)
+- [clients-3: `payments import` accepted an aggregate's key that was formatted as a number](0.4.1/clients-3-import-keeps-reformatted-key.md)
 - [core2-1: a snapshot hides a loss in two zones (open)](0.4.1/core2-1-snapshot-hides-loss-in-two-zones.md)
 - [core2-2: with TLS, a machine whose clock was far off never rejoined](0.4.1/core2-2-tls-with-a-wrong-clock.md)
 - [core2-3: after a correction of the clocks, every aggregate was missing for hours](0.4.1/core2-3-clock-correction-disables-aggregates.md)
@@ -74,6 +75,7 @@ By ID. The sections after this one have the earlier releases' bugs.
 - [J15: the dead-letter topic lost a message's body after any failed write](0.4.1/J15-dead-letter-loses-the-body.md)
 - [J20: `feed_degraded` named the source of `declined` labels after the model declined less](0.4.1/J20-fewer-declines-are-a-degraded-feed.md)
 - [network-1: a copy that lagged an import overrode a current one](0.4.1/network-1-lagging-copy-outvotes-newer.md)
+- [operator2-2: a scorer of 0.4.0 ignored `nodes replace --generation`, and the command reported success](0.4.1/operator2-2-earlier-release-ignores-generation.md)
 - [ops-1: a corrected `cold-storage enable` left payments under the first URL](0.4.1/ops-1-changed-bucket-leaves-objects.md)
 - [ops-2: a replaced coordinator never joined ZooKeeper if its DNS record was set later](0.4.1/ops-2-replaced-coordinator-keeps-old-address.md)
 - [ops-3: `declare-data-lost` ignored a lost object that no committed checkpoint names](0.4.1/ops-3-declare-data-lost-ignores-a-new-object.md)

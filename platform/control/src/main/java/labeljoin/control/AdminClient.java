@@ -81,7 +81,8 @@ public final class AdminClient {
     if (replacement.generation() != null && !isUpgradeFinalized()) {
       return CompletableFuture.failedFuture(
           new ServiceException(
-              ErrorCode.CONFLICT, "generation needs `labeljoin upgrade finalize`"));
+              ErrorCode.CONFLICT,
+              "generation needs `labeljoin upgrade finalize`; until then, choose another host or base_port, or start the new machine with the existing identity"));
     }
     return sendCommand(AdminService.REPLACE_NODE, replacement)
         .thenApply(AdminService.ReplacedNodes::nodes);

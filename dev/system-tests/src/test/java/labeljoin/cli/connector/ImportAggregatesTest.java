@@ -22,6 +22,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Imported rows carry their point-in-time aggregates. */
 @Timeout(240)
@@ -96,6 +98,24 @@ class ImportAggregatesTest {
       assertThat(readValues("overlapping")).containsExactly("", "", "");
       assertThat(readValues("recent")).containsExactly("0", "", "");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"4.11111E+15", "500000199.0", "'0042"})
+  void refusesAKeyThatWasFormattedAsANumber(String card) throws IOException {
+    Path file =
+        Files.write(
+            directory.resolve("reformatted.csv"),
+            List.of(
+                "request_id,event_time,merchant_id,amount,Card,label,label_time",
+                "without-card," + getTime(5000) + ",m,1.0,,,",
+                "namibian," + getTime(5000) + ",m,1.0,NA,,",
+                "reformatted," + getTime(5000) + ",m,1.0," + card + ",,"));
+
+    assertThatThrownBy(() -> importFile(file)).hasMessageContainingAll("line 4", "Card", "as text");
+
+    api.flush();
+    assertThat(api.send("/v1/predictions/without-card", null).statusCode()).isEqualTo(404);
   }
 
   @Test

@@ -225,9 +225,13 @@ public final class NodesCommand {
         body.put("generation", generation);
       }
       JsonNode reply = postWithRetries(client, getPath(nodeId, "replace"), body, waitSeconds);
-      Path identity =
-          destination.writeIdentity(
-              JsonFiles.parse(reply.path("identity").asText(), NodeIdentity.class));
+      NodeIdentity replaced = JsonFiles.parse(reply.path("identity").asText(), NodeIdentity.class);
+      if (generation != null && replaced.self().generation() != generation + 1) {
+        throw new UsageException(
+            "the scorer ignored --generation %d, since it runs an earlier release; node %s has generation %d. Until `labeljoin upgrade finalize`, omit that option and choose another --host or --base-port"
+                .formatted(generation, nodeId, replaced.self().generation()));
+      }
+      Path identity = destination.writeIdentity(replaced);
       output.println(
           "Node %s is replaced. Copy %s to %s, and start it on an empty data directory."
               .formatted(nodeId, identity, host));

@@ -30,6 +30,7 @@ import labeljoin.connectors.table.RowReader;
 import labeljoin.connectors.table.Table;
 import labeljoin.connectors.table.TableReader;
 import labeljoin.connectors.table.TimeColumns;
+import labeljoin.core.record.FeatureType;
 import labeljoin.core.record.LabelEvent;
 import labeljoin.core.record.LabelValue;
 import labeljoin.core.record.Schema;
@@ -65,6 +66,10 @@ public final class PaymentImport implements Closeable {
   private final List<String> sourceNames;
   private final LabelFile.TimeRange range;
   private final PaymentTable payments;
+
+  /** The columns of the string features that are keys of aggregates. */
+  private final List<String> keyColumnNames;
+
   private final LabelSpool labels = new LabelSpool();
   private PredictionTimes predictionTimes = new PredictionTimes();
 
@@ -114,6 +119,21 @@ public final class PaymentImport implements Closeable {
                         feature.getName(),
                         FileAggregates.toFeatureType(feature.getKind()),
                         feature.getRetired()))
+            .toList();
+    List<String> keyNames =
+        LabelSink.await(client.getDiscovery()).getAggregatesList().stream()
+            .filter(aggregate -> !aggregate.getState().equals("retired"))
+            .map(aggregate -> aggregate.getKey())
+            .toList();
+    keyColumnNames =
+        features.stream()
+            .filter(feature -> feature.type() == FeatureType.STRING && !feature.retired())
+            .map(Schema.Feature::name)
+            .filter(name -> TableReader.findColumns(mapping.listNamed(), name).length == 0)
+            .filter(
+                name ->
+                    keyNames.contains(name)
+                        && TableReader.findColumns(columnNames, name).length == 1)
             .toList();
     try {
       payments = new PaymentTable(table, mapping, features, new RowChecker(table));
@@ -346,6 +366,9 @@ public final class PaymentImport implements Closeable {
     if (!table.hasTypedNumbers()) {
       checkExportedId(payment, mapping.idColumn());
       checkExportedId(payment, mapping.merchantColumn());
+      for (String column : keyColumnNames) {
+        payment.row().getStringCell(column).checkExportedKey("import it from Parquet");
+      }
     }
     range.contains(mapping.times(), payment.row(), payment.eventTime());
     TimeColumns labelTimes = mapping.labelTimes();

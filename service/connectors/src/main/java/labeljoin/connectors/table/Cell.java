@@ -61,10 +61,8 @@ public record Cell(String text, Path file, long lineNumber, String column, boole
           "must be a string or an integer, not a floating-point number or binary data");
     } else if (isSqlNull()) {
       throw createError("is the marker of a missing value");
-    } else if ((text.indexOf('+') >= 0 || text.indexOf('.') == 1)
-        && ROUNDED_ID.matcher(text).matches()) {
-      throw createError("is an id that a spreadsheet has rounded; export the column as text");
     }
+    checkIsNotRounded();
     return applyRule(
         id -> {
           RequestRules.checkId("an id", id);
@@ -72,11 +70,28 @@ public record Cell(String text, Path file, long lineNumber, String column, boole
         });
   }
 
+  private void checkIsNotRounded() {
+    if ((text.indexOf('+') >= 0 || text.indexOf('.') == 1) && ROUNDED_ID.matcher(text).matches()) {
+      throw createError("is an id that a spreadsheet has rounded; export the column as text");
+    }
+  }
+
   /** Refuses an id that an export has probably damaged, so that it would match no other. */
   public void checkExportedId(String remedy) {
     if (isMissing()) {
       throw createError("is the marker of a missing value. If the id is exact, " + remedy);
-    } else if ((text.indexOf('.') >= 0 || text.indexOf(',') >= 0 || text.startsWith("'"))
+    }
+    checkIsNotReformatted(remedy);
+  }
+
+  /** Does the same for the key of an aggregate, which may be missing. */
+  public void checkExportedKey(String remedy) {
+    checkIsNotRounded();
+    checkIsNotReformatted(remedy);
+  }
+
+  private void checkIsNotReformatted(String remedy) {
+    if ((text.indexOf('.') >= 0 || text.indexOf(',') >= 0 || text.startsWith("'"))
         && REFORMATTED_ID.matcher(text).matches()) {
       throw createError(
           "is an id that was formatted as a number; export the column as text. If the id is exact, "
