@@ -157,6 +157,16 @@ The limit of latency is the bare quorum log at the same bytes a second, on anoth
 - **The history takes 38% longer.** With 10 million cards, [yielding](../decisions/bulk-writes-yield.md) alone cost nothing. So the suspect is that an import now [waits for due merges](../decisions/aggregates-shard-tasks.md), at the pace that yielding leaves them. That was not isolated.
 - **On the host that took a third of the cores,** background writes fell behind: 45% of the replies lacked values, and the join lagged. No run of 0.4.0 met such a host here. An earlier one that lost 5 cores had 7% missing, so yielding may turn late replies into missing values.
 
+The reference workload, with `--protocol grpc-unary --seconds 45 --fault kill`, alternating on such a VM. Every audit passed. The CPU's median is 3% higher, much of it in `learner`, so "no worse" is not shown.
+
+| | Release 0.4.0 | f7c329ac |
+|---|---|---|
+| CPU of a call, µs | 87, 90, 83 | 98, 90, 84 |
+| Of that, `learner` | 6.2, 7.5, 6.4 | 9.8, 10.3, 5.7 |
+| p50, ms | 4.2, 4.0, 4.0 | 4.2, 4.1, 3.9 |
+| p99, ms | 12.2, 11.8, 11.8 | 12.5, 11.3, 9.0 |
+| Requests over 25 ms | 8,080; 1,694; 4,392 | 1,830; 532; 2,258 |
+
 ### The phases
 
 One run each with timing probes, on the other VM. Each cell is the p50 and p99 in ms of the middle node, over 10 s. The three nodes hardly differed.

@@ -8,3 +8,4 @@
 - **A second fault,** which that chain then showed: a power cut can drop the file that fills the volume, and deleting it failed.
 - **Test.** The scenario itself, with another mount namespace open.
 - **Also seen.** In one run of `full-disks-9`, restarted coordinators counted as rebooted. A starting node deletes the runtime stores whose identity directory it cannot see, as from another mount namespace. That is the likely cause, and was not confirmed.
+- **Cost.** None; only the checks changed.

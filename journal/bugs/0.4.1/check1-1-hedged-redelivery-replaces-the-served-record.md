@@ -5,3 +5,4 @@
 - **Cause.** The join compared resend numbers whenever attempt and event time were equal, also between two calls.
 - **Fix.** A random `call_tag` in every send. A resend outranks only records with its tag.
 - **Test.** `ResendTest.examplesCarryTheLastSendOfTheFirstCallAndEqualSendsChangeNothing`. The tester's case then changed 0 of 600 examples.
+- **Cost.** The tag is among the 4 bytes that [record-1](record-1-example-has-another-reply.md) adds to each record of the Java client.

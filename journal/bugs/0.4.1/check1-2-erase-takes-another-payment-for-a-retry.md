@@ -5,3 +5,4 @@
 - **Cause.** Any other attempt without the feature counted as a retry.
 - **Fix.** With another event time, it must also have the match's merchant. Two such payments at one merchant still cannot be told from a retry.
 - **Test.** `MatchingIdsTest`.
+- **Cost.** More ids count as reused, so `erase --feature` needs `--reused-ids` more often.

@@ -7,3 +7,4 @@
   That showed a further bug: they omitted the first one, whose row had the same id within one window. `PredictionGrouper` now gives the second another id in the index.
 - **Kept.** With `--skip-expired`, the retry of an expired row is skipped with it, as if both had been served. The tester expected a prediction. Its label is no longer sent.
 - **check5-2b.** The summary counted that row as imported, since only its own time was compared with the retention. It now counts as expired (`ImportEqualsLiveTest.theRetryOfAnExpiredPaymentCountsAsExpired`).
+- **Cost.** `payments import` always scans the cluster's ids of the file's period. That was not timed.

@@ -4,3 +4,4 @@
 - **Cause.** Only the new scorer checked the protocol version, and 0.4.0 ignores an unknown query parameter.
 - **Fix.** The command reads the protocol version first, and refuses the option before `upgrade finalize`.
 - **Test.** `SourcesCommandTest`.
+- **Cost.** One more call before that command.

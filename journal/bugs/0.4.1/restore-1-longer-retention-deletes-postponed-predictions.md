@@ -6,3 +6,4 @@
 - **Rejected, by reasoning.** Storing the cut's expiry time in the change would have lowered the other bound too. Scorers would then accept times whose model versions are deleted, and unmatched labels would be held again.
 - **Tests.** `ExpiryPlannerTest.aLongerRetentionKeepsThePredictionsWhoseExpiryWasPostponed`, `PostponedExpiryTest.aLongerRetentionKeepsThePrediction`.
 - **Limit.** The kept predictions are before `getRetainedTime`, as they were while their expiry was postponed. So their retries get 400, and an explanation can get 410 for an expired version. No format changes.
+- **Cost.** Postponed predictions keep their disk space for the longer retention.

@@ -4,3 +4,4 @@
 - **Cause.** It read the status once, and ignored `stale`.
 - **Fix.** It polls the status as the status page does, and shows a banner without a controller or an answer.
 - **Test.** `StatusPageTest.modelPageSaysThatItsStatusIsStale` and `modelPageSaysThatItsScorerHasStoppedAnswering`.
+- **Cost.** None for scoring, and no format changed.

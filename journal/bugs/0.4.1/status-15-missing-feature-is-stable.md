@@ -4,3 +4,4 @@
 - **Cause.** Its state depended on the drift alone.
 - **Fix.** A feature that every payment lacks is "always missing", and comes first.
 - **Test.** `StatusPageTest.modelPageFlagsAFeatureThatHasBeenMissingForWeeks`.
+- **Cost.** None for scoring, and no format changed.

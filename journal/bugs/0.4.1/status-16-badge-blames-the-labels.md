@@ -4,3 +4,4 @@
 - **Cause.** Every training warning had that text.
 - **Fix.** With only `feature_` warnings it says "Check the features".
 - **Test.** `StatusPageTest.doesNotAttributeAMissingFeatureToTheLabels`.
+- **Cost.** None for scoring, and no format changed.

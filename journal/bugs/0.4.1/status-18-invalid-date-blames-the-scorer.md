@@ -4,3 +4,4 @@
 - **Cause.** The date's exception reached the handler of the status call.
 - **Fix.** Times are checked first, and the message names the field.
 - **Test.** `StatusPageTest.modelPageDoesNotAttributeAnInvalidDateToTheScorer`.
+- **Cost.** None for scoring, and no format changed.

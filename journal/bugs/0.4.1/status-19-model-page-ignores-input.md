@@ -4,3 +4,4 @@
 - **Cause.** A `datetime-local` input discards such a time, the API takes a bare number, and the candidates were loaded once.
 - **Fix.** The page converts the time and the version, and loads the candidates at each update.
 - **Test.** Three of `StatusPageTest`, from `modelPageAcceptsALinkWithAUtcTime` on.
+- **Cost.** None for scoring, and no format changed.

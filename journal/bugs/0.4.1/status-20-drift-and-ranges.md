@@ -4,3 +4,4 @@
 - **Cause.** Sums of shares differed by their rounding errors, and the page kept the order by size.
 - **Fix.** Shares within 1e-9 are equal, and the page sorts numbers and ranges.
 - **Test.** `FeatureProfileTest.aStableIdHasNoDrift` and `StatusPageTest.modelPageOrdersTheRangesOfANumber`.
+- **Cost.** None for scoring, and no format changed.

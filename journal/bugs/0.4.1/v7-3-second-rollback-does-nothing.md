@@ -4,3 +4,4 @@
 - **Cause.** A version with new tables keeps the note `rollback_of`, which was all that the command compared to detect its own repetition.
 - **Fix.** It compares the tables too.
 - **Test.** `DeclineRateTest.aSecondRollbackRestoresTheMerchantTablesOfAPinnedModel`.
+- **Cost.** None.

@@ -8,3 +8,4 @@
 - **Format.** A tree's inner pages have two more columns for each input, from protocol version 6 on. Until then, pages keep the old columns and use the bound by count and maximum.
 - **Test.** `RefundTest`, in lists and in trees of many levels. 11 of its 14 cases fail with plain sums and an unconditional division.
 - **Limit.** Two doubles hold about 32 digits, so 1e38, 1e20, 100, -1e20 and -1e38 may still sum to 0.
+- **Cost.** Inner pages have two more columns for each input, after `upgrade finalize`. With the other fixes of that group, a large key's answer takes about a third more CPU time.

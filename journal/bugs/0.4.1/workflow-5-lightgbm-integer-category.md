@@ -5,3 +5,4 @@
 - **Fix.** With fewer lists, they belong to the string features, and the other categorical features are plain integers. `CategoryAssignment` still checks that no other assignment fits. Every refusal advises that form.
 - **Kept.** An `int64` column of dtype `category` before a small count is still refused. The same file results from plain codes and an ordered count, so accepting it would be a guess.
 - **Test.** `ImportedCategoriesTest.acceptsTheAdvisedFormOfAnIntegerCategoryBetweenAStringCategoryAndACount`. It replaces a test that expected that guess.
+- **Cost.** None.
