@@ -7,4 +7,4 @@
 - **Test.** `PolicyScenarioTest.retriesKeepTheirDecisionsIfTwoScorersMissAChange`, before and after the controller shows the two as down.
 - **Cost.** One round trip for each change of the schema, or 500 ms while two zones' scorers are away.
 - **Limit.** Scorers that are cut off after the probe, or a whole group beside a reachable one, go on with their last policy, as with their last version. Promise 5 forbids them to wait.
-  If the partition starts during the one metadata write between the probe and the announcement, that holds for old requests too.
+  Old requests [get 503](core3-2-policy-passes-undelivered-scorers.md).

@@ -47,6 +47,13 @@ class DeliveryScenarioTest {
     informedIds.add(controller.getId());
     scenario.partitionNodes(informedIds);
     simulator.runForMillis(2);
+    // A policy is announced one round trip after its commit.
+    simulator.waitUntil(
+        "the group has the change",
+        () ->
+            !changesPolicy
+                || cluster.getNode(groupIds.getFirst()).state().getSchema().countTimedChanges() > 0,
+        20);
     controller.kill();
     simulator.runForMillis(2000);
     PredictionRecord payment = createPayment();

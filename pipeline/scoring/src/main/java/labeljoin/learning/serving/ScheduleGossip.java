@@ -10,12 +10,15 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.ClusterState;
+import labeljoin.core.cluster.DeliveryPoll;
+import labeljoin.core.cluster.DeliveryPoll.SchemaNotice;
 import labeljoin.core.cluster.Membership.Member;
 import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.config.NodeSpec;
 import labeljoin.core.config.RestorePoint;
 import labeljoin.core.config.Role;
 import labeljoin.core.cut.CutSummary;
+import labeljoin.core.runtime.Endpoint;
 import labeljoin.core.runtime.EventLoop;
 import labeljoin.core.runtime.Lease;
 import labeljoin.core.runtime.NodeContext;
@@ -52,8 +55,12 @@ final class ScheduleGossip {
   /** A version that the controller has committed, and that is effective after {@code time}. */
   record CommittedVersion(int number, long time) {}
 
+  /** The notices whose time no cut has passed. */
+  record StoredNotices(List<SchemaNotice> notices) {}
+
   private static final String POSITION_NAME = "schedule-position";
   private static final String COMMITTED_NAME = "committed-version";
+  private static final String NOTICES_NAME = "schema-notices";
   private static final long POLL_PERIOD_MILLIS = 300;
   private static final long MIN_POLL_GAP_MILLIS = 20;
   private static final long GRACE_MILLIS = 200;
@@ -78,11 +85,12 @@ final class ScheduleGossip {
   private CompletableFuture<?> confirmation = CompletableFuture.completedFuture(true);
   private @Nullable RecoveredPosition recoveredPosition;
   private @Nullable CommittedVersion committedVersion;
+  private volatile List<SchemaNotice> schemaNotices;
   private long nextPollMillis = Long.MIN_VALUE;
   private long roundCount;
 
   /** The most timed changes of the schema that a peer has reported. */
-  private int sharedChangeCount;
+  private volatile int sharedChangeCount;
 
   /** Whether no group peer has answered since the last round began. */
   private boolean groupSilent;
@@ -107,6 +115,8 @@ final class ScheduleGossip {
         context.getClusterClock().toEventTime(context.getCluster().clockAnchorWallMillis()) - 1;
     recoveredPosition = context.getRuntimeStore().readValue(POSITION_NAME, RecoveredPosition.class);
     committedVersion = context.getRuntimeStore().readValue(COMMITTED_NAME, CommittedVersion.class);
+    StoredNotices stored = context.getRuntimeStore().readValue(NOTICES_NAME, StoredNotices.class);
+    schemaNotices = stored == null ? List.of() : stored.notices();
   }
 
   /** Starts to poll and to answer. Call it on the loop, after the stored schedule was merged. */
@@ -117,6 +127,15 @@ final class ScheduleGossip {
             ServingProtocol.POLL,
             loop,
             (_, poll) -> CompletableFuture.completedFuture(answerPoll(poll)));
+    context
+        .getNetwork()
+        .serve(
+            DeliveryPoll.NOTIFY_SCHEMA_CHANGE,
+            loop,
+            (_, notice) -> {
+              saveNotices(Stream.concat(schemaNotices.stream(), Stream.of(notice)).toList());
+              return CompletableFuture.completedFuture(Endpoint.Empty.INSTANCE);
+            });
     state.subscribe(StateKeys.NEWEST_CUT, loop, this::recordCut);
     pollPeers();
     loop.repeatMillis(POLL_PERIOD_MILLIS, this::pollIfDue);
@@ -177,7 +196,6 @@ final class ScheduleGossip {
    * UNAVAILABLE} if one is silent, and two zones have one that is silent or may lack a version.
    */
   CompletableFuture<ModelSchedule> collectSchedule() {
-    long startTime = context.getClusterClock().getEventTime();
     List<NodeSpec> scorers =
         state.getMembership().getMembers(Role.SCORER).stream().map(Member::spec).toList();
     List<NodeSpec> uncertain = new ArrayList<>(scorers);
@@ -191,11 +209,11 @@ final class ScheduleGossip {
               .thenAcceptAsync(
                   reply -> {
                     Optional.ofNullable(reply.schedule()).ifPresent(this::merge);
+                    sharedChangeCount = Math.max(sharedChangeCount, reply.timedChangeCount());
                     silentIds.remove(scorer.id());
                     uncertain.removeIf(other -> other.equals(scorer) && reply.recovered());
                     if (silentIds.isEmpty()
                         || uncertain.stream().map(NodeSpec::zone).distinct().count() <= 1) {
-                      completeUntil = Math.max(completeUntil, startTime);
                       result.complete(schedule);
                     }
                   },
@@ -214,21 +232,73 @@ final class ScheduleGossip {
   }
 
   /**
-   * Completes once the schedule has every version that is effective at {@code eventTime}, which has
-   * passed. Freshness does not prove that, since a replica group may be cut off. Thread-safe.
+   * Completes once this scorer has every version and timed change of the schema that is effective
+   * at {@code eventTime}, which has passed. Freshness does not prove that, since a replica group
+   * may be cut off. Thread-safe.
    */
   CompletableFuture<?> confirmSchedule(long eventTime) {
-    if (eventTime <= completeUntil || eventTime < schedule.getNewestEffectiveFrom()) {
+    if (eventTime > getMissingChangeTime()) {
+      return CompletableFuture.failedFuture(createMissingChangeFailure());
+    } else if (eventTime <= completeUntil
+        || (eventTime < schedule.getNewestEffectiveFrom() && hasReportedChanges())) {
       return CompletableFuture.completedFuture(true);
     }
     return loop.submit(
             () -> {
               if (confirmation.isDone()) {
-                confirmation = collectSchedule();
+                confirmation = confirmPresentTime();
               }
               return confirmation;
             })
         .thenCompose(pending -> pending);
+  }
+
+  private CompletableFuture<?> confirmPresentTime() {
+    long startTime = context.getClusterClock().getEventTime();
+    return collectSchedule()
+        .thenCompose(
+            _ -> {
+              if (hasReportedChanges()) {
+                return CompletableFuture.completedFuture(true);
+              }
+              // An announcement reaches the scorers at slightly different times.
+              state.syncWithPeers();
+              return loop.createDelay(GRACE_MILLIS).thenApply(_ -> true);
+            })
+        .thenRun(
+            () -> {
+              if (!hasReportedChanges()) {
+                throw createMissingChangeFailure();
+              }
+              completeUntil = Math.max(completeUntil, startTime);
+            });
+  }
+
+  private boolean hasReportedChanges() {
+    return state.getSchema().countTimedChanges() >= sharedChangeCount;
+  }
+
+  /** Returns the time after which a committed change that the schema lacks may be effective. */
+  private long getMissingChangeTime() {
+    long time = Long.MAX_VALUE;
+    for (SchemaNotice notice : schemaNotices) {
+      if (state.getSchema().countTimedChanges() < notice.timedChangeCount()) {
+        time = Math.min(time, notice.time());
+      }
+    }
+    return time;
+  }
+
+  private void saveNotices(List<SchemaNotice> notices) {
+    if (!notices.equals(schemaNotices)) {
+      context.getRuntimeStore().writeValue(NOTICES_NAME, new StoredNotices(notices));
+      schemaNotices = notices;
+    }
+  }
+
+  private static ServiceException createMissingChangeFailure() {
+    return ServiceException.unavailable(
+        "this scorer lacks a policy or a retirement that may be effective at that event_time; retry on any scorer");
   }
 
   /**
@@ -237,6 +307,7 @@ final class ScheduleGossip {
    */
   private void recordCut(CutSummary cut) {
     Optional.ofNullable(state.get(ServingProtocol.SCHEDULE)).ifPresent(this::merge);
+    saveNotices(schemaNotices.stream().filter(notice -> notice.time() >= cut.time()).toList());
     completeUntil = Math.min(cut.time(), getMissingVersionTime());
   }
 
@@ -345,7 +416,8 @@ final class ScheduleGossip {
         poll.newestVersion() > 0
             && !schedule.supersedes(poll.newestVersion(), poll.effectiveFrom() - 1),
         isScheduleRecovered()
-            && context.getClusterClock().getLatestPossibleTime() <= getMissingVersionTime());
+            && context.getClusterClock().getLatestPossibleTime()
+                <= Math.min(getMissingVersionTime(), getMissingChangeTime()));
   }
 
   private final class PollRound {

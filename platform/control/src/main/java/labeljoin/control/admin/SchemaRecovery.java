@@ -42,7 +42,7 @@ final class SchemaRecovery {
    * Returns {@code previous}, with changes that cancel out. Scorers take the schema with more
    * changes for the newer one.
    */
-  private static Schema undoChange(Schema previous, Schema changed) {
+  static Schema undoChange(Schema previous, Schema changed) {
     List<Schema.Feature> result = new ArrayList<>();
     for (Schema.Feature feature : previous.features()) {
       List<Long> times = new ArrayList<>(feature.changeTimes());

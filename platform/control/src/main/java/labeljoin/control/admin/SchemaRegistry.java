@@ -274,7 +274,7 @@ public final class SchemaRegistry {
     lastChange =
         lastChange
             .handle((_, _) -> true)
-            .thenCompose(_ -> probeScorers())
+            .thenCompose(_ -> callScorers(AgentProtocol.PROBE, Endpoint.Empty.INSTANCE))
             .thenCompose(
                 poll -> {
                   reachesScorers = poll.isAnsweredInTwoZones();
@@ -284,18 +284,23 @@ public final class SchemaRegistry {
     return lastChange;
   }
 
-  private CompletableFuture<DeliveryPoll> probeScorers() {
+  /**
+   * Returns whether two zones know of the change, and so refuse old requests that would lack it.
+   */
+  private CompletableFuture<Boolean> notifyScorers(DeliveryPoll.SchemaNotice notice) {
+    return term.getProtocolVersion() < ProtocolVersions.RELEASE_0_4_1
+        ? CompletableFuture.completedFuture(true)
+        : callScorers(DeliveryPoll.NOTIFY_SCHEMA_CHANGE, notice)
+            .thenApply(DeliveryPoll::isAnsweredInTwoZones);
+  }
+
+  private <Q> CompletableFuture<DeliveryPoll> callScorers(Endpoint<Q, ?> endpoint, Q request) {
     return DeliveryPoll.pollScorers(
         DeliveryPoll.sampleLiveScorers(term),
         nodeId ->
             term.getContext()
                 .getNetwork()
-                .call(
-                    nodeId,
-                    AgentProtocol.PROBE,
-                    Endpoint.Empty.INSTANCE,
-                    DeliveryPoll.TIMEOUT_MILLIS,
-                    term.getLoop())
+                .call(nodeId, endpoint, request, DeliveryPoll.TIMEOUT_MILLIS, term.getLoop())
                 .thenApply(_ -> true));
   }
 
@@ -449,9 +454,13 @@ public final class SchemaRegistry {
   private void requireDeliverable(String subject) {
     requireKnownTime(subject);
     if (!reachesScorers) {
-      throw ServiceException.unavailable(
-          "the change of " + subject + " waits for the controller to reach scorers in two zones");
+      throw createUndeliverable(subject);
     }
+  }
+
+  private static ServiceException createUndeliverable(String subject) {
+    return ServiceException.unavailable(
+        "the change of " + subject + " waits for the controller to reach scorers in two zones");
   }
 
   private void requireKnownTime(String subject) {
@@ -479,12 +488,23 @@ public final class SchemaRegistry {
     NodeContext context = term.getContext();
     long startMillis = context.getClock().getMonotonicMillis();
     setSchema(previous);
-    change.accept(term.getEventTime() + context.getClusterClock().toEventDuration(leadMillis));
+    long changeTime = term.getEventTime() + context.getClusterClock().toEventDuration(leadMillis);
+    change.accept(changeTime);
     Schema schema = getSchema();
     return term.write(
             Map.of(KEY, ENVELOPE.encode(schema), PREVIOUS_KEY, ENVELOPE.encode(previous)), Set.of())
         .thenCompose(
-            _ -> {
+            _ ->
+                notifyScorers(
+                    new DeliveryPoll.SchemaNotice(schema.countTimedChanges(), changeTime - 1)))
+        .thenCompose(
+            isNotified -> {
+              if (!isNotified) {
+                setSchema(SchemaRecovery.undoChange(previous, schema));
+                return commitSchema()
+                    .thenCompose(
+                        _ -> CompletableFuture.failedFuture(createUndeliverable("the schema")));
+              }
               long elapsedMillis = context.getClock().getMonotonicMillis() - startMillis;
               if (leadMillis - elapsedMillis < MIN_NOTICE_MILLIS || !term.isTimeKnown()) {
                 return commitTimedChange(previous, change, LEAD_MILLIS + elapsedMillis);

@@ -10,6 +10,8 @@ import java.util.function.Function;
 import labeljoin.core.config.NodeSpec;
 import labeljoin.core.config.Role;
 import labeljoin.core.log.ReplicaGroups;
+import labeljoin.core.runtime.Endpoint;
+import labeljoin.core.runtime.Endpoint.TrafficClass;
 
 /**
  * The scorers' answers about a change that takes effect at an event time: a model version, a policy
@@ -25,6 +27,21 @@ import labeljoin.core.log.ReplicaGroups;
  */
 public record DeliveryPoll(
     List<NodeSpec> polledScorers, List<NodeSpec> answeringScorers, List<NodeSpec> holdingScorers) {
+  /**
+   * Says that the committed schema has {@code timedChangeCount} timed changes, of which the last
+   * may be effective after {@code time}. A change that is withdrawn raises that count further.
+   */
+  public record SchemaNotice(int timedChangeCount, long time) {}
+
+  /** From the controller to a scorer, before an announcement. From protocol version 6. */
+  public static final Endpoint<SchemaNotice, Endpoint.Empty> NOTIFY_SCHEMA_CHANGE =
+      new Endpoint<>(
+          "serving.schema-notice",
+          1,
+          SchemaNotice.class,
+          Endpoint.Empty.class,
+          TrafficClass.CONTROL);
+
   public static final long TIMEOUT_MILLIS = 500;
 
   private static final int QUORUM_SIZE = 2;

@@ -1,0 +1,153 @@
+package labeljoin.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import labeljoin.control.agent.AgentProtocol;
+import labeljoin.core.cluster.DeliveryPoll;
+import labeljoin.core.cluster.ProtocolVersions;
+import labeljoin.core.cluster.StateKeys;
+import labeljoin.core.format.Envelope;
+import labeljoin.core.record.Policy;
+import labeljoin.core.record.PredictionRecord;
+import labeljoin.scoring.ScoreResult;
+import labeljoin.testkit.SimulatedMachine;
+import labeljoin.testkit.Simulator;
+import labeljoin.testkit.TestClusters;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** An old request gets the decision of its own policy or 503, whoever has missed a change. */
+class StalePolicyTest {
+  private static final long HORIZON_MILLIS = 10_000;
+  private static final Policy POLICY = new Policy(0, 0, 0.5f, null);
+
+  /** With 9 nodes, two of three scorers are separated, and with 15, one of two replica groups. */
+  @ParameterizedTest
+  @CsvSource({
+    "9, true, 1",
+    "9, true, 2",
+    "9, false, 3",
+    "9, false, 4",
+    "15, true, 5",
+    "15, true, 6",
+    "15, false, 7",
+    "15, false, 8"
+  })
+  void throughAPartitionAndItsEnd(int nodeCount, boolean isOneWay, long seed) {
+    Scenario scenario = new Scenario(seed, nodeCount);
+    Simulator simulator = scenario.simulator;
+    List<String> groupIds =
+        scenario
+            .cluster
+            .getNode("n1")
+            .state()
+            .get(StateKeys.REPLICA_GROUPS)
+            .groups()
+            .getFirst()
+            .nodeIds();
+    List<String> separatedIds = nodeCount == 9 ? groupIds.subList(1, 3) : groupIds;
+    String connectedId =
+        scenario.cluster.getScorerIds().stream()
+            .filter(id -> !separatedIds.contains(id))
+            .findFirst()
+            .orElseThrow();
+
+    for (SimulatedMachine other :
+        scenario.listMachines(node -> !separatedIds.contains(node.id()))) {
+      for (String separatedId : separatedIds) {
+        simulator.getNetwork().blockCalls(separatedId, other.getId());
+        if (!isOneWay) {
+          simulator.getNetwork().blockCalls(other.getId(), separatedId);
+        }
+      }
+    }
+    // The held heartbeats return meanwhile, and the controller still shows the scorers as up.
+    simulator.runForMillis(new SplittableRandom(seed).nextInt(300, 800));
+    var _ = setPolicy(scenario, connectedId);
+    simulator.runForMillis(4000);
+    PredictionRecord payment =
+        new PredictionRecord(simulator.getCluster().config().initialSchema());
+    payment.setRequestId("old");
+    payment.setMerchantId("m0");
+    payment.eventTime = simulator.getEventTime();
+    simulator.runForMillis(HORIZON_MILLIS + 10);
+
+    List<CompletableFuture<ScoreResult>> replies = new ArrayList<>();
+    for (int index = 0; index < 500; index++) {
+      if (index == 100) {
+        simulator.getNetwork().heal();
+        // The scorers' polls are answered a second before the schema arrives.
+        long endMillis = simulator.getNowMillis() + 1000;
+        simulator
+            .getNetwork()
+            .setFilter(
+                (senderId, _, endpoint, _) ->
+                    separatedIds.contains(senderId)
+                        && simulator.getNowMillis() < endMillis
+                        && (endpoint.equals(AgentProtocol.HEARTBEAT)
+                            || endpoint.equals(AgentProtocol.FETCH_STATE_ENTRIES)));
+      }
+      replies.add(
+          scenario.cluster.call(
+              separatedIds.getFirst(), 5000, scorer -> scorer.batchScorer().score(payment)));
+      simulator.runForMillis(10);
+    }
+    simulator.runForMillis(5000);
+
+    ScoreResult expected =
+        scenario.cluster.callUntilAvailable(scorer -> scorer.batchScorer().score(payment));
+    assertThat(replies.getLast()).isCompletedWithValue(expected);
+    assertThat(replies)
+        .filteredOn(reply -> !reply.isCompletedExceptionally())
+        .extracting(CompletableFuture::resultNow)
+        .containsOnly(expected);
+  }
+
+  @Test
+  void aChangeThatOnlyOneZoneLearnsOfIsWithdrawn() {
+    Scenario scenario = new Scenario(1, 9);
+    String scorerId = scenario.cluster.getScorerIds().getFirst();
+    scenario
+        .simulator
+        .getNetwork()
+        .setFilter(
+            (_, receiverId, endpoint, _) ->
+                endpoint.equals(DeliveryPoll.NOTIFY_SCHEMA_CHANGE) && !receiverId.equals(scorerId));
+
+    CompletableFuture<?> result = setPolicy(scenario, scorerId);
+    scenario.simulator.runForMillis(25_000);
+
+    assertThat(result).isCompletedExceptionally();
+    assertThat(
+            scenario.cluster.getNode(scorerId).state().getSchema().policies().getNewest().policy())
+        .isNull();
+  }
+
+  /** A scorer of release 0.4.0 does not serve the notice. */
+  @Test
+  void aChangeNeedsNoNoticeUntilTheUpgradeIsFinalized() {
+    Simulator simulator = new Simulator(1, TestClusters.createSpec(3));
+    simulator
+        .getMetadata()
+        .putEntry(
+            "control.protocol-version",
+            new Envelope("LJPV", 1).encode(ProtocolVersions.RELEASE_0_4));
+    SimulatedCluster cluster = new SimulatedCluster(simulator);
+
+    cluster.callUntilAvailable(scorer -> scorer.admin().setPolicy(POLICY).thenApply(_ -> true));
+
+    assertThat(simulator.getNetwork().getRequestCounts())
+        .isNotEmpty()
+        .doesNotContainKey(DeliveryPoll.NOTIFY_SCHEMA_CHANGE.name());
+  }
+
+  private static CompletableFuture<?> setPolicy(Scenario scenario, String scorerId) {
+    return scenario.cluster.call(
+        scorerId, 20_000, scorer -> scorer.admin().setPolicy(POLICY).thenApply(_ -> true));
+  }
+}
