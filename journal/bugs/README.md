@@ -75,6 +75,7 @@ By ID. The sections after this one have the earlier releases' bugs.
 - [J8: `full-disks-3` failed once, and its cluster did not stop](0.4.1/J8-remounted-volume-stays-shut-down.md)
 - [J12: `sources resume` accepted a message that was rejected after the operator's read (partly open)](0.4.1/J12-resume-accepts-an-unread-rejection.md)
 - [J15: the dead-letter topic lost a message's body after any failed write](0.4.1/J15-dead-letter-loses-the-body.md)
+- [J19: `feature_missing` ended on an outage's second day](0.4.1/J19-outage-becomes-its-own-reference.md)
 - [J20: `feed_degraded` named the source of `declined` labels after the model declined less](0.4.1/J20-fewer-declines-are-a-degraded-feed.md)
 - [network-1: a copy that lagged an import overrode a current one](0.4.1/network-1-lagging-copy-outvotes-newer.md)
 - [operator2-2: a scorer of 0.4.0 ignored `nodes replace --generation`, and the command reported success](0.4.1/operator2-2-earlier-release-ignores-generation.md)
@@ -150,6 +151,8 @@ By ID. The sections after this one have the earlier releases' bugs.
 - [volume-4: every answer carried a key's tombstones](0.4.1/volume-4-answers-carry-every-tombstone.md)
 - [volume-5: after a latency spike, most values stayed missing](0.4.1/volume-5-window-stays-at-its-minimum.md)
 - [workflow-2: a customer's confirmation of a declined payment collapsed its segment's scores](0.4.1/workflow-2-confirmed-declines-skew-training.md)
+- [workflow-3: `feature_drift` was always on for a large merchant's aggregates](0.4.1/workflow-3-large-merchant-drifts.md)
+- [workflow-4: `cold_start` stayed after an import of chargebacks](0.4.1/workflow-4-cold-start-despite-history.md)
 - [workflow-5: no form of an int64 category of LightGBM could be imported](0.4.1/workflow-5-lightgbm-integer-category.md)
 - [workflow-6: after a first import, `--decline-rate` approved everything until the next round](0.4.1/workflow-6-no-threshold-before-a-round.md)
 - [zone-1: a silent zone failed some of the gateways' requests](0.4.1/zone-1-silent-zone-fails-requests.md)

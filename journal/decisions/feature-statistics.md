@@ -27,4 +27,5 @@ Missing values have their own warning, and drift is judged on the present ones, 
 The index's bins are missing, the reference week's deciles, and each value with a share of 2%.
 A period of up to 64 million / (features + 32) payments is read whole, and its missing shares are exact. Of a larger one, the start of each of 64 equal parts is read. Values are binned from a sample of up to 16,384 rows.
 
-The trainer checks the last hour, or up to 32 hours until it has 500 payments. On a cluster younger than a week, the second reference is the same hours of the previous day.
+The trainer checks the last hour, or up to 32 hours until it has 500 payments. On a cluster younger than a week, the second reference is the same hours of [its earliest day](../bugs/0.4.1/J19-outage-becomes-its-own-reference.md).
+An aggregate's limit [rises with the size of its keys](../bugs/0.4.1/workflow-3-large-merchant-drifts.md).

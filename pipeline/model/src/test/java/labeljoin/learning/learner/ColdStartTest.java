@@ -17,7 +17,8 @@ import labeljoin.core.model.Model;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.learning.model.Artifacts;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ColdStartTest {
   private static final long DAY = DailyCount.DAY_MILLIS;
@@ -54,11 +55,22 @@ class ColdStartTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "workflow-4: a step has history only if frauds were reported within it",
-      withExceptions = AssertionError.class)
   void historyOfChargebacksAloneEndsTheColdStart() {
     assertThat(trainOnHistory(/* hasEarlyFraud= */ false).notes()).doesNotContainKey("cold_start");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"20, '7d to 30d, 30d to 60d'", "45, 30d to 60d"})
+  void aShortHistoryOfChargebacksNamesOnlyTheStepsThatNoFraudHasCompleted(
+      int dayCount, String expectedSteps) {
+    SplittableRandom random = new SplittableRandom(dayCount);
+    double minUniform = FRAUD_RATE * CONFIG.delayPrior().computeShare((double) DAY);
+    for (int index = PAYMENT_COUNT; index >= 0; index--) {
+      addPayment(NOW - dayCount * DAY * index / PAYMENT_COUNT, random.nextDouble(minUniform, 1));
+    }
+
+    assertThat(trainRound().notes().get("cold_start"))
+        .contains("reported from " + expectedSteps + " after");
   }
 
   /** Trains on 100 days of payments. Early fraud is reported within a day. */

@@ -117,12 +117,24 @@ final class FeatureMonitor {
                 period.countPayments() < MIN_PAYMENT_COUNT && lengthMillis < DAY_MILLIS
                     ? checkPeriod(reader, toTime, 2 * lengthMillis)
                     : readReference(reader, fromTime)
-                        .thenCombine(
-                            readSeasonalPeriod(reader, fromTime, toTime),
-                            (week, seasonal) ->
-                                IntStream.range(0, reader.schema().features().size())
-                                    .mapToObj(index -> checkFeature(index, period, week, seasonal))
-                                    .toList()));
+                        .thenCompose(week -> checkProfile(reader, fromTime, toTime, period, week)));
+  }
+
+  /**
+   * Checks {@code period}, which is {@code [fromTime, toTime)}, against the {@code week} before.
+   */
+  static CompletableFuture<List<Finding>> checkProfile(
+      FeatureProfileReader reader,
+      long fromTime,
+      long toTime,
+      FeatureProfile period,
+      FeatureProfile week) {
+    return readSeasonalPeriod(reader, fromTime, toTime, WEEK_MILLIS, week.findMinEventTime())
+        .thenApply(
+            seasonal ->
+                IntStream.range(0, reader.schema().features().size())
+                    .mapToObj(index -> checkFeature(index, period, week, seasonal))
+                    .toList());
   }
 
   private CompletableFuture<FeatureProfile> readReference(
@@ -145,17 +157,26 @@ final class FeatureMonitor {
             });
   }
 
-  /** Reads the same period of the previous week, or on a young cluster of the previous day. */
+  /**
+   * Reads the same hours {@code offsetMillis} earlier. If they have no payment, as on a young
+   * cluster, it reads those of the earliest day after {@code minEventTime} that has one. A later
+   * day would hide a change as soon as that had lasted a day.
+   */
   private static CompletableFuture<FeatureProfile> readSeasonalPeriod(
-      FeatureProfileReader reader, long fromTime, long toTime) {
+      FeatureProfileReader reader,
+      long fromTime,
+      long toTime,
+      long offsetMillis,
+      long minEventTime) {
+    long dayCount = Math.max(1, (fromTime - Math.min(fromTime, minEventTime)) / DAY_MILLIS);
+    long nextOffsetMillis = Math.min(offsetMillis - DAY_MILLIS, dayCount * DAY_MILLIS);
     return reader
-        .readProfile(fromTime - WEEK_MILLIS, toTime - WEEK_MILLIS)
+        .readProfile(fromTime - offsetMillis, Math.min(fromTime, toTime - offsetMillis))
         .thenCompose(
             period ->
-                period.countPayments() > 0
+                period.countPayments() > 0 || nextOffsetMillis == 0
                     ? CompletableFuture.completedFuture(period)
-                    : reader.readProfile(
-                        fromTime - DAY_MILLIS, Math.min(fromTime, toTime - DAY_MILLIS)));
+                    : readSeasonalPeriod(reader, fromTime, toTime, nextOffsetMillis, minEventTime));
   }
 
   /**
@@ -181,8 +202,9 @@ final class FeatureMonitor {
               100 * missingShare,
               100 * week.computeMissingShare(index));
     } else if (2 * period.countPayments() * (1 - missingShare) >= MIN_PAYMENT_COUNT
-        && period.computeValueDrift(index, week) > MAX_DRIFT
-        && period.computeValueDrift(index, seasonal) > MAX_DRIFT) {
+        && Math.min(
+                period.computeValueDrift(index, week), period.computeValueDrift(index, seasonal))
+            > computeMaxDrift(index, week)) {
       warning =
           String.format(
               Locale.ROOT,
@@ -191,6 +213,14 @@ final class FeatureMonitor {
               period.computeValueDrift(index, week));
     }
     return new Finding(missingShare, drift, warning);
+  }
+
+  /**
+   * The payments of one key share its aggregate, so they count as one value. The index that chance
+   * gives is proportional to the inverse of the number of independent values.
+   */
+  private static double computeMaxDrift(int index, FeatureProfile week) {
+    return MAX_DRIFT * (1 + MIN_PAYMENT_COUNT * week.computeSharedKeyProbability(index));
   }
 
   private void addGauges() {

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import labeljoin.core.join.ExampleColumns;
 import labeljoin.core.join.ExampleRowReader;
+import labeljoin.core.record.Aggregate;
 import labeljoin.core.record.FeatureType;
 import labeljoin.core.record.Schema;
 import labeljoin.learning.model.Input;
@@ -30,9 +31,13 @@ record FeatureProfile(Schema schema, List<Slice> slices) {
   /** The payments of one scan: exact counts of missing values, and a uniform sample of the rows. */
   static final class Slice {
     private final SplittableRandom random = new SplittableRandom(1);
+
+    /** By row and feature. A row's last key is that of its merchant. */
     private final List<long[]> sampledKeys = new ArrayList<>();
+
     private final long[] missingCounts;
     private final int capacity;
+    private long minEventTime = Long.MAX_VALUE;
     long rowCount;
 
     /** The number of payments that each row stands for. */
@@ -47,17 +52,22 @@ record FeatureProfile(Schema schema, List<Slice> slices) {
       for (ExampleRowReader reader = new ExampleRowReader(batch); reader.readNextRow(); ) {
         long position = rowCount < capacity ? rowCount : random.nextLong(rowCount + 1);
         rowCount++;
+        minEventTime = Math.min(minEventTime, reader.getRecord().eventTime);
         for (int index = 0; index < missingCounts.length; index++) {
           missingCounts[index] += reader.getRecord().isPresent(index) ? 0 : 1;
         }
         if (position == sampledKeys.size() && position < capacity) {
-          sampledKeys.add(new long[missingCounts.length]);
+          sampledKeys.add(new long[missingCounts.length + 1]);
         }
         if (position < capacity) {
           Arrays.setAll(
               sampledKeys.get((int) position),
               index ->
-                  new Input(Input.Kind.FEATURE, index, null).computeKey(reader.getRecord(), 0));
+                  new Input(
+                          index < missingCounts.length ? Input.Kind.FEATURE : Input.Kind.MERCHANT,
+                          index,
+                          null)
+                      .computeKey(reader.getRecord(), 0));
         }
       }
     }
@@ -65,6 +75,31 @@ record FeatureProfile(Schema schema, List<Slice> slices) {
 
   double countPayments() {
     return slices.stream().mapToDouble(slice -> slice.weight * slice.rowCount).sum();
+  }
+
+  /** Returns {@code Long.MAX_VALUE} without a payment. */
+  long findMinEventTime() {
+    return slices.stream().mapToLong(slice -> slice.minEventTime).min().orElse(Long.MAX_VALUE);
+  }
+
+  /**
+   * Returns the probability that two payments have the same key of an aggregate, and so nearly the
+   * same value. It is 0 for a feature that the caller sends.
+   */
+  double computeSharedKeyProbability(int index) {
+    Aggregate aggregate = schema.features().get(index).aggregate();
+    if (aggregate == null) {
+      return 0;
+    }
+    int keyIndex =
+        aggregate.keyIndex() == Aggregate.MERCHANT_ID
+            ? schema.features().size()
+            : aggregate.keyIndex();
+    double rowCount = slices.stream().mapToInt(slice -> slice.sampledKeys.size()).sum();
+    double squareSum =
+        collectShares(keyIndex).values().doubleStream().map(share -> share * share).sum();
+    // The squares include each row's pair with itself.
+    return Math.max(0, squareSum - 1 / rowCount);
   }
 
   /** Returns NaN without a payment. */

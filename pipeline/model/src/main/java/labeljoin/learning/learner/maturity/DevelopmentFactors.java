@@ -102,9 +102,11 @@ public final class DevelopmentFactors {
     return factor;
   }
 
-  /** Returns the window's exposure by the delay prior alone, unless its next step has history. */
+  /**
+   * Returns the window's exposure by the delay prior alone, unless its next step has enough labels.
+   */
   public double computePriorExposure(PipelineConfig config, int windowIndex) {
-    return windowIndex == earlyShares.length || hasHistory(windowIndex)
+    return windowIndex == earlyShares.length || hasEnoughLabels(windowIndex)
         ? exposures[windowIndex]
         : config
                 .delayPrior()
@@ -118,8 +120,16 @@ public final class DevelopmentFactors {
     return times.getCount() > 0 && times.getMax() - times.getMin() >= WEEK_MILLIS;
   }
 
-  /** Returns whether the step rests on history rather than on the prior. */
+  /**
+   * Returns whether the step rests on history rather than on the prior. Frauds that completed it
+   * without a label count too, since they show that its share is low.
+   */
   public boolean hasHistory(int step) {
+    return closedTimes.get(step).getCount() >= MIN_HISTORY_COUNT;
+  }
+
+  /** Returns whether enough frauds had their labels in the step to fit a model of it. */
+  boolean hasEnoughLabels(int step) {
     return Math.max(earlyCounts[step], lateCounts[step]) >= MIN_HISTORY_COUNT;
   }
 

@@ -108,7 +108,7 @@ public final class MaturityModel {
     double[] earlyMargins = fitEarlyShare(step, scope, pendingRows);
     double[] confirmedMargins =
         fitShare(
-            row -> factors.hasHistory(step) && factors.showsConfirmation(row, step),
+            row -> factors.hasEnoughLabels(step) && factors.showsConfirmation(row, step),
             step + 1,
             factors.confirmedShares[step],
             Booster.Scope.WITHOUT_TIME,
@@ -123,7 +123,7 @@ public final class MaturityModel {
   private double[] fitEarlyShare(int step, Booster.Scope scope, int[] pendingRows) {
     return fitShare(
         row ->
-            factors.hasHistory(step)
+            factors.hasEnoughLabels(step)
                 && DevelopmentFactors.hasStep(row, step)
                 && row.wasFraudAt(step + 1),
         step,
