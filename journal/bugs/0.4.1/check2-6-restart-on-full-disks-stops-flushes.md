@@ -6,5 +6,4 @@
 - **Fix.** While a replica is catching up in a group that barriers need, its repair of that group has the limit of watermarks.
 - **Not chosen.** That limit for all repair. A single full replica would then copy the predictions that its peers still accept, and use the join's reserve. Spares and forming groups would too.
 - **Tests.** `FullLogDiskTest.restartedReplicasCatchUpBelowTheLimitOfLabels` and `anUpToDateReplicaCopiesNothingBelowTheLimitOfLabels`. The first needs gaps that neither the writer nor a truncation closes; its first two versions had none, and passed without the fix.
-- **Cost.** A replica that restarts on a full disk with a large gap copies until 64 MiB are free (16 MiB without a joiner), and does not catch up if the gap is larger. That is check2-6b, whose test is expected to fail.
-  Without a restart the gaps stay, so `under_replicated_count` is above 0 until there is space for labels.
+- **Cost.** A gap that did not fit still stopped the flushes, which is [check2-6b](check2-6b-gap-does-not-fit.md). The gaps stay, so `under_replicated_count` is above 0 until there is space for labels.

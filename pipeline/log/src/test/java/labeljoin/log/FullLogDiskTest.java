@@ -12,11 +12,11 @@ import labeljoin.core.limits.DiskBudget.Use;
 import labeljoin.log.History.Call;
 import labeljoin.log.protocol.LogProtocol;
 import labeljoin.testkit.SimulatedDisk;
+import labeljoin.testkit.SimulatedMachine;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Watermarks reach a cut while the disks have no space for predictions or labels. */
 class FullLogDiskTest {
@@ -33,9 +33,6 @@ class FullLogDiskTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "check2-6b: a restarted replica counts in no barrier until it has copied its gap",
-      withExceptions = AssertionError.class)
   void barriersKeepTheirQuorumAfterRestartsWithGapsThatDoNotFit() {
     startGroups(1, 1);
     dropAppends(/* dropsRepairs= */ true);
@@ -45,6 +42,65 @@ class FullLogDiskTest {
 
     cluster.simulator.runForMillis(30_000);
     assertThat(hasQuorum()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, false", "2, false", "3, false", "1, true", "2, true", "3, true"})
+  void gapsThatTwoMembersHoldLeaveTheSpaceOfWatermarks(long seed, boolean reboots) {
+    startGroups(seed, 1);
+    dropAppends(/* dropsRepairs= */ true);
+    cluster.runLoad(10_000, 5, "a1", "b1", "c1");
+    fillDisks(cluster.getScorerIds(), Use.WATERMARKS, Use.LABELS);
+    cluster.getScorerIds().stream()
+        .map(cluster::getMachine)
+        .forEach(reboots ? SimulatedMachine::losePower : SimulatedMachine::kill);
+    cluster.simulator.getNetwork().setFilter((_, _, _, _) -> false);
+
+    cluster.startScorers();
+    cluster.simulator.runForMillis(10_000);
+
+    assertThat(hasQuorum()).isTrue();
+    commitLabels("a1", 0);
+    cluster.flush();
+  }
+
+  /** The snapshot lacks a call that only a1 still holds, so b1 and c1 must not form a barrier. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void aRebootedReplicaOnAFullDiskNeedsWhatOnlyOneMemberHolds(long seed) {
+    startGroups(seed, 1);
+    cluster.stopController();
+    fillDisks(List.of("b1"), Use.WATERMARKS, Use.LABELS);
+    SimulatedMachine.Snapshot snapshot = cluster.getMachine("b1").takeSnapshot();
+    cluster
+        .simulator
+        .getNetwork()
+        .setFilter(
+            (_, receiverId, _, request) ->
+                receiverId.equals("c1")
+                    || request instanceof LogProtocol.FetchRequest
+                    || request instanceof LogProtocol.SyncRequest);
+    commitLabels("a1", 0);
+    cluster.getMachine("b1").restoreSnapshot(snapshot);
+    cluster
+        .simulator
+        .getNetwork()
+        .setFilter(
+            (_, _, _, request) ->
+                request instanceof LogProtocol.FetchRequest
+                    || request instanceof LogProtocol.AppendRequest);
+    cluster.startScorer("b1");
+    cluster.simulator.runForMillis(3000);
+    cluster.getMachine("a1").setPaused(true);
+    cluster.startController();
+
+    cluster.simulator.runForMillis(10_000);
+    assertThat(cluster.getController().getHealth().formatReasons().toString())
+        .contains("`labeljoin nodes confirm b1 --yes`");
+
+    cluster.simulator.getNetwork().setFilter((_, _, _, _) -> false);
+    cluster.getMachine("a1").setPaused(false);
+    cluster.flush();
   }
 
   private boolean hasQuorum() {

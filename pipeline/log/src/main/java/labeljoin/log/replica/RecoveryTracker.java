@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
@@ -47,6 +48,9 @@ import org.slf4j.LoggerFactory;
  *   <li>It reads their inventories only after both have confirmed its new incarnation. Otherwise a
  *       writer could pair its acknowledgement from before the loss with a later one from a member
  *       whose inventory it had already read, and the entry would end up on one disk.
+ *   <li>On a disk without space for repair, a trusted replica copies only what a barrier could
+ *       otherwise miss: nothing if it is verified, and else the streams in which one member has
+ *       more than the other. Every barrier has a report of one of those two.
  *   <li>Scrubbing knows exactly what it lost. Copying that from any one peer ends the suspicion, so
  *       damage that is found during another member's refill blocks neither. The extent is saved
  *       with the suspicion, so this holds across a restart.
@@ -75,6 +79,9 @@ final class RecoveryTracker {
 
   /** For each group that is catching up, by member, the inventory that must be copied. */
   private final Map<Long, Map<String, Peer.Inventory>> targets = new HashMap<>();
+
+  /** The streams that the catch-up of a group with barriers waits for. */
+  private final Set<String> requiredStreamIds = new HashSet<>();
 
   private final ArrayDeque<KnownLoss> knownLosses = new ArrayDeque<>();
   private long incarnation;
@@ -134,6 +141,11 @@ final class RecoveryTracker {
     return trustedGroupIds.contains(groupId) && !verifiedGroupIds.contains(groupId);
   }
 
+  /** Returns whether barriers count this replica only once it has copied {@code streamId}. */
+  boolean isRequired(String streamId) {
+    return requiredStreamIds.contains(streamId);
+  }
+
   /** Applies an operator's statement that the disk has not gone back. It ends no suspicion. */
   void confirmDisk() {
     markVerified(trustedGroupIds);
@@ -181,14 +193,16 @@ final class RecoveryTracker {
   }
 
   /** Becomes up to date in each group whose catch-up is complete. */
-  void updateGroupStates(Function<String, Peer> getPeer, boolean hasCheckedAllPeers) {
+  void updateGroupStates(
+      Function<String, Peer> getPeer, boolean hasCheckedAllPeers, boolean hasRepairSpace) {
+    requiredStreamIds.clear();
     undoRepairedLosses(hasCheckedAllPeers);
     ReplicaGroups groups = catalog.getGroups();
     trustedGroupIds.removeIf(groups::isDeleted);
     caughtUpGroupIds.removeIf(groups::isDeleted);
     targets.keySet().removeIf(groups::isDeleted);
     for (Group group : listPendingGroups()) {
-      if (!caughtUpGroupIds.contains(group.id()) && hasCaughtUp(group, getPeer)) {
+      if (!caughtUpGroupIds.contains(group.id()) && hasCaughtUp(group, getPeer, hasRepairSpace)) {
         caughtUpGroupIds.add(group.id());
         markVerified(Set.of(group.id()));
         targets.remove(group.id());
@@ -213,7 +227,7 @@ final class RecoveryTracker {
     }
   }
 
-  private boolean hasCaughtUp(Group group, Function<String, Peer> getPeer) {
+  private boolean hasCaughtUp(Group group, Function<String, Peer> getPeer, boolean hasRepairSpace) {
     boolean isWaived = group.waivedIncarnations().contains(incarnation);
     boolean isTrusted = trustedGroupIds.contains(group.id());
     boolean maySkipSilent = isWaived || (isTrusted && verifiedGroupIds.contains(group.id()));
@@ -227,12 +241,41 @@ final class RecoveryTracker {
             .filter(peer -> !maySkipSilent || !peer.isUnusableSince(nowMillis - silenceMillis))
             .toList();
     long announcedNumber = sources.stream().mapToLong(peer -> peer.announcedNumber).max().orElse(0);
-    boolean complete = !sources.isEmpty();
-    for (Peer source : sources) {
-      Peer.Inventory target = selectTarget(group, source, announcedNumber, needsTrustedSources);
-      complete &= target != null && hasCopied(target, group.id());
+    List<Peer.Inventory> inventories =
+        sources.stream()
+            .map(source -> selectTarget(group, source, announcedNumber, needsTrustedSources))
+            .filter(Objects::nonNull)
+            .toList();
+    if (sources.isEmpty() || inventories.size() < sources.size()) {
+      return false;
     }
-    return complete;
+    List<StreamInventory> streams =
+        inventories.stream()
+            .flatMap(inventory -> inventory.reply().streams().stream())
+            .filter(stream -> stream.groupId() == group.id())
+            .toList();
+    if (isTrusted && !hasRepairSpace) {
+      streams = isVerified(group.id()) ? List.of() : listDifferingStreams(streams);
+    }
+    List<String> missingIds =
+        streams.stream().filter(catalog::lacksData).map(StreamInventory::streamId).toList();
+    if (group.state().needsBarrier()) {
+      requiredStreamIds.addAll(missingIds);
+    }
+    return missingIds.isEmpty();
+  }
+
+  /** Returns those of two members' {@code streams} whose ranges only one of them has. */
+  private static List<StreamInventory> listDifferingStreams(List<StreamInventory> streams) {
+    Map<String, StreamInventory> firstById = new HashMap<>();
+    Set<String> equalIds = new HashSet<>();
+    for (StreamInventory stream : streams) {
+      StreamInventory first = firstById.putIfAbsent(stream.streamId(), stream);
+      if (first != null && first.ranges().equals(stream.ranges())) {
+        equalIds.add(stream.streamId());
+      }
+    }
+    return streams.stream().filter(stream -> !equalIds.contains(stream.streamId())).toList();
   }
 
   /** Keeps the first valid inventory, since under load the newest one is always ahead. */
@@ -255,10 +298,5 @@ final class RecoveryTracker {
       }
     }
     return null;
-  }
-
-  private boolean hasCopied(Peer.Inventory inventory, long groupId) {
-    return inventory.reply().streams().stream()
-        .noneMatch(stream -> stream.groupId() == groupId && catalog.lacksData(stream));
   }
 }

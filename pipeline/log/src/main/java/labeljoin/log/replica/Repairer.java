@@ -82,7 +82,7 @@ final class Repairer {
       RangeSet.Range gap = storage.catalog().findFirstGap(stream, stream.truncatedOffset());
       if (gap != null
           && storage.catalog().holdsGroup(stream.groupId())
-          && hasSpace(stream.groupId())) {
+          && hasSpace(stream.streamId())) {
         return new FetchRequest(stream.streamId(), gap);
       }
     }
@@ -90,13 +90,11 @@ final class Repairer {
   }
 
   /**
-   * Barriers count this replica only once it has caught up, so that repair may use the space of
-   * watermarks. Any other would fill it with the predictions that the peers still accept.
+   * A repair that barriers wait for may use the space of watermarks. Any other would fill it with
+   * the predictions that the peers still accept.
    */
-  private boolean hasSpace(long groupId) {
-    return storage.wal().isWritable(DiskBudget.Use.LABELS)
-        || recovery.listPendingGroups().stream()
-            .anyMatch(group -> group.id() == groupId && group.state().needsBarrier());
+  private boolean hasSpace(String streamId) {
+    return storage.wal().isWritable(DiskBudget.Use.LABELS) || recovery.isRequired(streamId);
   }
 
   private void fetchChunks(Peer source, FetchRequest request) {

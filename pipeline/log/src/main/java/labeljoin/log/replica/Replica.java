@@ -170,7 +170,10 @@ public final class Replica implements ReplicaView {
           .releaseUnreferencedFiles(
               /* keepsDamaged= */ !recovery.listPendingGroups().isEmpty()
                   || !pollResponder.holdsCoveredData());
-      recovery.updateGroupStates(exchange::getPeer, exchange.hasCheckedAllPeers());
+      recovery.updateGroupStates(
+          exchange::getPeer,
+          exchange.hasCheckedAllPeers(),
+          storage.wal().hasSpace(DiskBudget.Use.LABELS));
       repairer.fetchNextGap();
       exchange.saveOwnPosition();
     }

@@ -205,7 +205,8 @@ public final class WriteAheadLog {
             || active.file().getSummary().length() > 0);
   }
 
-  private boolean hasSpace(Use use) {
+  /** Returns whether the disk has space for a commit of {@code use}. */
+  public boolean hasSpace(Use use) {
     if (directory.isOutOfSpace() && needsNewFile()) {
       return false;
     }
