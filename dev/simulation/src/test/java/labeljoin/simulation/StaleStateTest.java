@@ -107,9 +107,15 @@ class StaleStateTest {
 
   @Test
   void anUnknownPartitionIsRefusedThroughAFailover() {
-    findController().kill();
+    SimulatedMachine controller = findController();
+    List<SimulatedMachine> standbys =
+        listCoordinators().stream().filter(machine -> !machine.equals(controller)).toList();
+    controller.kill();
+    // A failover takes as long as a lease, so a successor could otherwise renew it in time.
+    standbys.forEach(machine -> machine.setPaused(true));
     ClusterState state = cluster.getNode(staleId).state();
     simulator.waitUntil("the lease has ended", () -> !state.isCurrent(), TIMEOUT_MILLIS);
+    standbys.forEach(machine -> machine.setPaused(false));
 
     assertThat(awaitErrorCode(sendWatermark(1))).isEqualTo(ErrorCode.INVALID_ARGUMENT);
   }

@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import labeljoin.control.AdminClient;
+import labeljoin.control.election.Election;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.ClusterState;
 import labeljoin.core.cluster.CommandGuard;
@@ -30,12 +31,14 @@ import labeljoin.join.cold.ColdStorageProtocol;
 import labeljoin.learning.serving.ServingProtocol;
 import labeljoin.learning.trainer.ModelAdmin;
 import labeljoin.node.NodeServices;
+import labeljoin.testkit.SimulatedProcess;
 import labeljoin.testkit.Simulator;
 import labeljoin.testkit.TestClusters;
 
 /**
  * An idle cluster with tokens, in a state that lets every command run. It has three versions, a
- * policy and two staged candidates. Node n4 is drained, and n5 can be.
+ * policy and two staged candidates. Node n4 is drained, and n5 can be. The controller is n1, which
+ * no command replaces.
  */
 final class CommandCluster {
   static final String CALLER_HASH = "b".repeat(64);
@@ -82,6 +85,7 @@ final class CommandCluster {
                 null));
     simulator = fixture.simulator;
     fixture.cluster.callUntilAvailable(scorer -> scorer.admin().drainNode("n4"));
+    moveController("n1");
     fixture.waitForVersions(2, TIMEOUT_MILLIS);
     fixture.traffic.stopPayments();
     fixture.traffic.stopFeeds();
@@ -91,6 +95,31 @@ final class CommandCluster {
     }
     fixture.cluster.callUntilAvailable(
         scorer -> scorer.admin().setPolicy(new Policy(0.9f, 0, 0.05f, null)));
+  }
+
+  /** Returns once {@code nodeId} has taken over, unless it is the controller already. */
+  void moveController(String nodeId) {
+    while (!isController(nodeId)) {
+      for (String otherId : List.of("n1", "n2", "n3")) {
+        if (isController(otherId)) {
+          SimulatedProcess process = simulator.getMachine(otherId).getProcess();
+          var _ =
+              process
+                  .getNetwork()
+                  .call(
+                      nodeId,
+                      Election.TAKE_OVER,
+                      Endpoint.Empty.INSTANCE,
+                      1000,
+                      process.createLoop("test"));
+        }
+      }
+      simulator.runForMillis(1000);
+    }
+  }
+
+  private boolean isController(String nodeId) {
+    return simulator.getMachine(nodeId).getProcess().getMetrics().getValue("controller_epoch") > 0;
   }
 
   /** Returns a guard whose deadline is {@code wallMillis} from now. */

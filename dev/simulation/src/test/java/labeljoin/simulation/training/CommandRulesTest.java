@@ -258,6 +258,21 @@ class CommandRulesTest {
     assertThat(cluster.fixture.getProgress().modelVersion()).isEqualTo(version);
   }
 
+  /** The replaced machine is refused, so its reply may be lost, and the command is repeated. */
+  @ParameterizedTest
+  @ValueSource(strings = {"n2", "n3"})
+  void replacesTheControllersOwnNodeOnce(String nodeId) {
+    String name = "nodes replace " + nodeId;
+    CommandCluster cluster = new CommandCluster();
+    cluster.moveController(nodeId);
+
+    cluster.fixture.cluster.callUntilAvailable(
+        scorer -> COMMANDS.get(name).send(scorer.admin(), null).thenApply(_ -> true));
+
+    assertThat(cluster.readSettings().get("node " + nodeId))
+        .isEqualTo(runInOrder(List.of(name)).settings().get("node " + nodeId));
+  }
+
   @ParameterizedTest
   @MethodSource("listNames")
   void hasTheSameEffectBeforeTheUpgradeIsFinalized(String name) {

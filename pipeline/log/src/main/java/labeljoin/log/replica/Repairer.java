@@ -113,7 +113,7 @@ final class Repairer {
 
   private void storeChunks(List<Chunk> chunks) {
     loop.onComplete(
-        storage.wal().append(chunks, true),
+        storage.wal().appendRepairData(chunks),
         _ -> {
           fetching = false;
           repairedBytes.accept(chunks.getLast().getEndOffset() - chunks.getFirst().startOffset());

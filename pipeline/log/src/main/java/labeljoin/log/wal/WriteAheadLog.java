@@ -29,7 +29,8 @@ import org.slf4j.LoggerFactory;
  * loop, which it never blocks: commits run one at a time on a loop of their own.
  *
  * <p>A commit takes every urgent chunk but only about one chunk of bulk data, so that a label burst
- * or a catch-up adds little to the latency of a prediction.
+ * or a catch-up adds little to the latency of a prediction. Labels and repair data alternate, so
+ * neither waits for the other's backlog.
  */
 public final class WriteAheadLog {
   /** The chunks of one append share {@code durable}, which the last of them completes. */
@@ -71,6 +72,10 @@ public final class WriteAheadLog {
   private final DoubleConsumer commitSeconds;
   private final ChunkQueue urgentQueue = new ChunkQueue();
   private final ChunkQueue bulkQueue = new ChunkQueue();
+  private final ChunkQueue repairQueue = new ChunkQueue();
+
+  /** Whether the last commit took its bulk data from {@link #repairQueue}. */
+  private boolean tookRepairData;
 
   /** Used on {@link #commitLoop} alone. */
   private final ByteWriter commitBuffer = new ByteWriter(0);
@@ -127,9 +132,19 @@ public final class WriteAheadLog {
    */
   public CompletableFuture<Endpoint.Empty> append(
       List<Chunk> chunks, boolean bulk, int slackMicros) {
-    ChunkQueue queue = bulk ? bulkQueue : urgentQueue;
+    return enqueueChunks(chunks, bulk ? bulkQueue : urgentQueue, slackMicros);
+  }
+
+  /** Like {@link #append}, for chunks that were copied from a peer. */
+  public CompletableFuture<Endpoint.Empty> appendRepairData(List<Chunk> chunks) {
+    return enqueueChunks(chunks, repairQueue, 0);
+  }
+
+  private CompletableFuture<Endpoint.Empty> enqueueChunks(
+      List<Chunk> chunks, ChunkQueue queue, int slackMicros) {
     String streamId = chunks.getFirst().streamId();
-    boolean isPredictions = !bulk && StreamIds.hasKind(streamId, StreamKind.PREDICTIONS);
+    boolean isPredictions =
+        queue.equals(urgentQueue) && StreamIds.hasKind(streamId, StreamKind.PREDICTIONS);
     // Tombstones share a stream with labels, so writers and repairs observe the limit of labels.
     if (!hasSpace(isPredictions ? Use.PREDICTIONS : Use.WATERMARKS)) {
       return CompletableFuture.failedFuture(ServiceException.unavailable("the log's disk is full"));
@@ -242,10 +257,15 @@ public final class WriteAheadLog {
       return;
     }
     switchFileIfDue();
-    if (urgentQueue.chunks.isEmpty() && bulkQueue.chunks.isEmpty()) {
+    if (urgentQueue.chunks.isEmpty()
+        && bulkQueue.chunks.isEmpty()
+        && repairQueue.chunks.isEmpty()) {
       return;
     }
-    long delayMicros = bulkQueue.byteCount >= limits.chunkBytes() ? 0 : scheduler.getDelayMicros();
+    long delayMicros =
+        bulkQueue.byteCount + repairQueue.byteCount >= limits.chunkBytes()
+            ? 0
+            : scheduler.getDelayMicros();
     if (commitTimer != null) {
       commitTimer.cancel();
     }
@@ -263,7 +283,9 @@ public final class WriteAheadLog {
     }
     List<PendingChunk> batch = new ArrayList<>();
     urgentQueue.drainTo(batch, MAX_URGENT_COMMIT_BYTES);
-    bulkQueue.drainTo(batch, limits.chunkBytes() * 3L / 4);
+    tookRepairData =
+        !repairQueue.chunks.isEmpty() && (!tookRepairData || bulkQueue.chunks.isEmpty());
+    (tookRepairData ? repairQueue : bulkQueue).drainTo(batch, limits.chunkBytes() * 3L / 4);
     scheduler.recordCommitStart();
     committing = true;
     commitStartMillis = clock.getMonotonicMillis();

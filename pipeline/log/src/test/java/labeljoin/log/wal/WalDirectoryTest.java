@@ -3,6 +3,8 @@ package labeljoin.log.wal;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import labeljoin.core.config.ConfigParser;
@@ -62,6 +64,28 @@ class WalDirectoryTest {
   @ValueSource(doubles = {0.5, 1, 1.5, 3, 7.5, 20})
   void anIdleLogKeepsNoTruncatedRecords(double fileCount) {
     assertThat(listFilesWithTruncatedRecords((long) (limits.minFileBytes() * fileCount))).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void labelsAndRepairDataDoNotWaitForEachOthersBacklog(boolean hasRepairBacklog) {
+    Chunk chunk = new Chunk(STREAM_ID, 0, 0, true, new byte[limits.chunkBytes()]);
+    List<Chunk> backlog = Collections.nCopies(5, chunk);
+    List<String> completed = new ArrayList<>();
+    loop.execute(
+        () -> {
+          log.start();
+          var _ =
+              log.appendRepairData(hasRepairBacklog ? backlog : List.of(chunk))
+                  .thenRun(() -> completed.add("repair"));
+          var _ =
+              log.append(hasRepairBacklog ? List.of(chunk) : backlog, true)
+                  .thenRun(() -> completed.add("labels"));
+        });
+
+    simulator.runForMillis(1000);
+
+    assertThat(completed).hasSize(2).startsWith(hasRepairBacklog ? "labels" : "repair");
   }
 
   /** Appends {@code byteCount} bytes that no index references, and idles for the retention. */
