@@ -23,6 +23,7 @@ By ID. The sections after this one have the earlier releases' bugs.
 - [check2-4: `erase` waited for copies of aggregates that were deleted](0.4.1/check2-4-erase-waits-for-deleted-copies.md)
 - [check2-5: a forming group stopped a rebooted machine from scoring in its intact group](0.4.1/check2-5-forming-group-blocks-rebooted-scorer.md)
 - [check2-6: restarts on full disks stopped every flush](0.4.1/check2-6-restart-on-full-disks-stops-flushes.md)
+- [check2-6b: restarts on full disks stopped flushes if the gaps did not fit](0.4.1/check2-6b-gap-does-not-fit.md)
 - [check3-1: a large key's retry gets another `distinct_count` (open)](0.4.1/check3-1-retry-of-a-large-key-differs.md)
 - [check3-2: `recover-copy` set the copy's own logs aside](0.4.1/check3-2-recover-copy-sets-own-log-aside.md)
 - [check4-1: a later fraud label revived a withdrawn `declined`](0.4.1/check4-1-fraud-revives-a-withdrawn-decline.md)
@@ -37,7 +38,7 @@ By ID. The sections after this one have the earlier releases' bugs.
 - [check6-1: a restore emptied the training sample by the backup's retention](0.4.1/check6-1-restore-empties-the-training-sample.md)
 - [check6-2: a backfilled payment expired unread while the join was down (partly open)](0.4.1/check6-2-backfill-expires-while-the-join-is-down.md)
 - [clients-3: `payments import` accepted an aggregate's key that was formatted as a number](0.4.1/clients-3-import-keeps-reformatted-key.md)
-- [core2-1: a snapshot hides a loss in two zones (open)](0.4.1/core2-1-snapshot-hides-loss-in-two-zones.md)
+- [core2-1: a snapshot hides a loss in two zones (fixed where any evidence survives)](0.4.1/core2-1-snapshot-hides-loss-in-two-zones.md)
 - [core2-2: with TLS, a machine whose clock was far off never rejoined](0.4.1/core2-2-tls-with-a-wrong-clock.md)
 - [core2-3: after a correction of the clocks, every aggregate was missing for hours](0.4.1/core2-3-clock-correction-disables-aggregates.md)
 - [core2-4: `clock confirm` made the next attempt of a recent payment late](0.4.1/core2-4-attempt-after-clock-confirm.md)
@@ -136,6 +137,7 @@ By ID. The sections after this one have the earlier releases' bugs.
 - [status-20: a stable id had a drift of 1e-27, and ranges were unsorted](0.4.1/status-20-drift-and-ranges.md)
 - [tests-1: finished simulators filled the test JVM's heap](0.4.1/tests-1-simulators-fill-the-heap.md)
 - [tests-2: a longer retention returned predictions that had left the reads](0.4.1/tests-2-longer-retention-returns-hidden-predictions.md)
+- [tests-3: four simulator tests passed only with their seeds' timing](0.4.1/tests-3-simulator-tests-depend-on-timing.md)
 - [v7-1: a rare feature disables the decline rate](0.4.1/v7-1-rare-feature-disables-the-decline-rate.md)
 - [v7-2: a round in progress replaces a rollback](0.4.1/v7-2-round-replaces-a-rollback.md)
 - [v7-3: a second rollback of a pinned imported model published nothing](0.4.1/v7-3-second-rollback-does-nothing.md)

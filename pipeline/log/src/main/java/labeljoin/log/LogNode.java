@@ -58,9 +58,10 @@ public final class LogNode {
     return new LogNode(writer, replica.getReader());
   }
 
-  /** Deletes the position that exposes the log of a stopped node as an older one. */
+  /** Deletes the positions that expose a stopped node's log, or a peer's, as an older one. */
   public static void forgetPosition(Disk identityDisk) {
     identityDisk.delete(Replica.POSITION_NAME);
+    identityDisk.delete(Replica.PEER_POSITIONS_NAME);
   }
 
   public LogWriter getWriter() {

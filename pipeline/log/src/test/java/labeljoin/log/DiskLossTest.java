@@ -3,9 +3,12 @@ package labeljoin.log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import labeljoin.core.format.Envelope;
 import labeljoin.core.log.Segment;
@@ -15,6 +18,7 @@ import labeljoin.log.protocol.Chunk;
 import labeljoin.log.protocol.LogProtocol;
 import labeljoin.log.protocol.StreamIds;
 import labeljoin.log.protocol.StreamKind;
+import labeljoin.log.replica.Replica;
 import labeljoin.testkit.SimulatedDisk;
 import labeljoin.testkit.SimulatedMachine;
 import labeljoin.testkit.SimulatedProcess;
@@ -200,7 +204,98 @@ class DiskLossTest {
     cluster.waitUntilHealthy();
   }
 
-  /** Only a1 and b1 hold the call, and both lose it. */
+  /**
+   * Only a1 and b1 hold the calls, and both lose them. The seed selects their duration, and the
+   * order of the starts.
+   */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+  void anEmptiedDiskStillExposesItsPeersSnapshot(long seed) {
+    LogCluster cluster = LogCluster.startHealthy(seed, "a1", "b1", "c1");
+    cluster.stopController();
+    cluster.getMachine("c1").kill();
+    cluster.simulator.runForMillis(2000);
+    SimulatedMachine.Snapshot snapshot = cluster.getMachine("a1").takeSnapshot();
+    cluster.runLoad(25L << (seed % 6), 25, "a1");
+    cluster.getMachine("a1").restoreSnapshot(snapshot);
+    cluster.getMachine("b1").losePower();
+    cluster.getDisk("b1").wipe("");
+
+    startWithSlowChecks(cluster, seed);
+
+    assertWaitsForDeclaration(cluster);
+  }
+
+  /** Only c1 can expose a1's snapshot, and b1 must not be refilled before it has. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void aRebootedDiskRefillsNoMemberBeforeBothHaveCheckedIt(long seed) {
+    LogCluster cluster = LogCluster.startHealthy(seed, "a1", "b1", "c1");
+    cluster.stopController();
+    SimulatedMachine.Snapshot snapshot = cluster.getMachine("a1").takeSnapshot();
+    cluster.runLoad(3000, 50, "a1");
+    cluster.getMachine("c1").kill();
+    cluster.commitPredictions("a1", 2);
+    cluster.getMachine("a1").restoreSnapshot(snapshot);
+    cluster.getMachine("b1").losePower();
+    cluster.getDisk("b1").wipe("");
+    cluster.getMachine("b1").getIdentityDisk().wipe("");
+
+    startWithSlowChecks(cluster, seed);
+
+    assertWaitsForDeclaration(cluster);
+  }
+
+  /** Starts the scorers in a random order. At first, none of a1's requests gets a reply. */
+  private static void startWithSlowChecks(LogCluster cluster, long seed) {
+    cluster
+        .simulator
+        .getNetwork()
+        .setFilter(
+            (senderId, _, endpoint, _) ->
+                senderId.equals("a1") && endpoint.equals(LogProtocol.SYNC));
+    List<String> nodeIds = new ArrayList<>(cluster.getScorerIds());
+    Collections.shuffle(nodeIds, new SplittableRandom(seed));
+    for (String nodeId : nodeIds) {
+      cluster.startScorer(nodeId);
+      cluster.simulator.runForMillis(1000);
+    }
+    cluster.simulator.getNetwork().setFilter((_, _, _, _) -> false);
+    cluster.startController();
+  }
+
+  private static void assertWaitsForDeclaration(LogCluster cluster) {
+    assertThat(cluster.tryFlush(10_000)).isFalse();
+    assertThat(cluster.getController().getHealth().formatReasons().toString())
+        .contains("declare it lost");
+
+    cluster.history.allowLoss();
+    cluster.simulator.await(cluster.getController().declareDataLost(), 2000);
+    cluster.flush();
+    cluster.waitUntilHealthy();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, true, false", "6, true, true", "6, false, false"})
+  void storesThePeersPositionsOnlyAfterTheUpgradeAndWhileAPeerIsAway(
+      int protocolVersion, boolean stopsPeer, boolean isStored) {
+    LogCluster cluster = new LogCluster(45, "a1", "b1", "c1");
+    cluster.protocolVersion = protocolVersion;
+    cluster.startScorers();
+    cluster.startController();
+    cluster.runLoad(2000, 50, "a1");
+    SimulatedDisk identityDisk = cluster.getMachine("b1").getIdentityDisk();
+    identityDisk.wipe(Replica.PEER_POSITIONS_NAME);
+
+    if (stopsPeer) {
+      cluster.getMachine("c1").kill();
+    }
+    cluster.runLoad(3000, 50, "a1");
+
+    assertThat(identityDisk.listPaths().contains(Replica.PEER_POSITIONS_NAME)).isEqualTo(isStored);
+  }
+
+  /** Only a1 and b1 hold the call, and both lose it with their identity directories. */
   @Test
   @ExpectedToFail(
       value = "core2-1: the disks equal those after a reboot of a1 and the loss of b1's alone",
@@ -215,6 +310,7 @@ class DiskLossTest {
     cluster.getMachine("a1").restoreSnapshot(snapshot);
     cluster.getMachine("b1").losePower();
     cluster.getDisk("b1").wipe("");
+    cluster.getMachine("b1").getIdentityDisk().wipe("");
 
     cluster.startScorers();
     cluster.startController();
@@ -423,7 +519,12 @@ class DiskLossTest {
 
     cluster.runLoad(30_000, 50, "a1");
 
+    // A released file keeps its name until it is reused. Without a controller, no more are
+    // released.
+    cluster.stopController();
+    cluster.runLoad(5000, 5, "a1");
     assertThat(cluster.listWalPaths("b1")).doesNotContain(path);
+    cluster.startController();
     cluster.flush();
   }
 

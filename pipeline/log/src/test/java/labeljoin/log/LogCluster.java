@@ -13,6 +13,7 @@ import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.Health;
 import labeljoin.core.cluster.Membership;
+import labeljoin.core.cluster.ProtocolVersions;
 import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.config.ClusterSpec;
 import labeljoin.core.config.NodeSpec;
@@ -54,6 +55,9 @@ final class LogCluster {
 
   /** Whether a coordinator has not stored the newest groups. */
   boolean coordinatorLags;
+
+  /** Applies to the scorers that start afterwards. */
+  int protocolVersion = ProtocolVersions.RELEASE_0_4_1;
 
   boolean joinPaused;
   boolean checkpointsPaused;
@@ -151,6 +155,7 @@ final class LogCluster {
     SimulatedProcess process = getMachine(nodeId).start();
     FakeClusterState state = new FakeClusterState();
     state.setValue(StateKeys.SCHEMA, process.getCluster().config().initialSchema());
+    state.setValue(StateKeys.PROTOCOL_VERSION, protocolVersion);
     startCounts.merge(nodeId, 1L, Long::sum);
     scorers.put(
         nodeId,

@@ -52,6 +52,7 @@ final class PeerExchange {
   private final RecoveryTracker recovery;
   private final Listener listener;
   private final RollbackDetector rollbackDetector;
+  private final PeerPositionFile peerPositionFile;
   private final TreeMap<String, Peer> peers = new TreeMap<>();
   private final Map<String, Long> incarnations = new HashMap<>();
   private final TreeMap<String, DiskPosition> peerPositions;
@@ -64,6 +65,8 @@ final class PeerExchange {
   private boolean recoverySaved;
   private long eventNumber;
   private long positionsSavedMillis;
+  private boolean isPeerAway;
+  private long nextPositionMillis = Long.MIN_VALUE;
 
   PeerExchange(
       NodeContext context,
@@ -73,6 +76,7 @@ final class PeerExchange {
       StateStore stateStore,
       RecoveryTracker recovery,
       RollbackDetector rollbackDetector,
+      PeerPositionFile peerPositionFile,
       Listener listener) {
     this.context = context;
     this.limits = limits;
@@ -82,6 +86,7 @@ final class PeerExchange {
     this.recovery = recovery;
     this.listener = listener;
     this.rollbackDetector = rollbackDetector;
+    this.peerPositionFile = peerPositionFile;
     this.peerPositions = new TreeMap<>(stateStore.getSaved().peerPositions());
     this.diskGeneration = stateStore.getSaved().diskGeneration();
     this.positionsSavedMillis = context.getClock().getMonotonicMillis();
@@ -140,6 +145,8 @@ final class PeerExchange {
     storage.catalog().listHeldGroups().forEach(group -> nodeIds.addAll(group.getHolderIds()));
     candidateGroups.forEach(group -> nodeIds.addAll(group.nodeIds()));
     nodeIds.remove(selfId);
+    peerPositionFile.removePositions(
+        peers.keySet().stream().filter(nodeId -> !nodeIds.contains(nodeId)).toList());
     peers.keySet().retainAll(nodeIds);
     peerPositions.keySet().retainAll(nodeIds);
     nodeIds.forEach(nodeId -> peers.putIfAbsent(nodeId, new Peer(nodeId, getNowMillis())));
@@ -188,11 +195,32 @@ final class PeerExchange {
         sendRequest(peer);
       }
     }
+    isPeerAway =
+        peers.values().stream().anyMatch(peer -> !peer.isAccepting() || peer.hasRecentFailure());
+    savePeerPositions();
     if (nowMillis - positionsSavedMillis >= POSITION_SAVE_INTERVAL_MILLIS
         && !peerPositions.equals(stateStore.getSaved().peerPositions())) {
       positionsSavedMillis = nowMillis;
       stateStore.save();
     }
+  }
+
+  /**
+   * While a peer is away, the first acknowledgement of each interval sends the position at once.
+   */
+  void recordAcknowledgement() {
+    if (isPeerAway && getNowMillis() >= nextPositionMillis) {
+      nextPositionMillis = getNowMillis() + limits.syncIntervalMillis();
+      peers.values().stream().filter(Peer::isResponsive).forEach(this::sendRequest);
+    }
+  }
+
+  /** While every peer is present, each has a second witness of its position. */
+  private void savePeerPositions() {
+    if (isPeerAway) {
+      peerPositions.forEach(peerPositionFile::raisePosition);
+    }
+    peerPositionFile.saveIfChanged();
   }
 
   SyncReply handleRequest(String senderId, SyncRequest request) {
@@ -204,7 +232,9 @@ final class PeerExchange {
     }
     Peer peer = peers.get(senderId);
     if (peer != null) {
+      rememberPosition(senderId, peerPositionFile.findPosition(senderId));
       rememberPosition(senderId, request.diskPosition());
+      savePeerPositions();
       if (isNewIncarnation) {
         sendRequest(peer);
       }
@@ -218,8 +248,17 @@ final class PeerExchange {
         storage.scrubber().isRecovered(),
         peerPositions.get(senderId),
         groups.version() > request.groupsVersion() ? groups : null,
-        recovery.listTrustedGroupIds(),
+        recovery.listTrustedGroupIds().stream().filter(this::isDiskChecked).toList(),
         storage.catalog().listInventory(request.groupIds()::contains));
+  }
+
+  /** A rebooted disk refills no member until both have had the chance to expose it. */
+  private boolean isDiskChecked(long groupId) {
+    Group group = storage.catalog().getGroups().findGroup(groupId);
+    return group == null
+        || recovery.isVerified(groupId)
+        || group.nodeIds().stream()
+            .allMatch(id -> id.equals(context.getSelf().id()) || checkedPeerIds.contains(id));
   }
 
   private void rememberPosition(String nodeId, @Nullable DiskPosition position) {

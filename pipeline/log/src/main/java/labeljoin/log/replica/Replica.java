@@ -38,6 +38,9 @@ public final class Replica implements ReplicaView {
   /** In the identity directory, and in the runtime store. */
   public static final String POSITION_NAME = "log-position";
 
+  /** In the identity directory. */
+  public static final String PEER_POSITIONS_NAME = "log-peer-positions";
+
   private static final String HEALTH_COMPONENT = "log";
 
   private final NodeContext context;
@@ -103,7 +106,8 @@ public final class Replica implements ReplicaView {
             directory,
             new WriteAheadLog(context, limits, loop, directory, catalog::addChunk),
             scrubber);
-    RollbackDetector rollbackDetector = new RollbackDetector(context, loop, saved);
+    EventLoop positionLoop = context.createLoop(Loop.LOG_POSITION);
+    RollbackDetector rollbackDetector = new RollbackDetector(context, loop, positionLoop, saved);
     storage.wal().setSyncListener(rollbackDetector::recordCommit);
     recovery = new RecoveryTracker(context, catalog, stateStore, rollbackDetector);
     exchange =
@@ -115,6 +119,7 @@ public final class Replica implements ReplicaView {
             stateStore,
             recovery,
             rollbackDetector,
+            new PeerPositionFile(context, clusterState, loop, positionLoop),
             new ExchangeListener());
     sealGuard =
         new SealGuard(
@@ -233,6 +238,7 @@ public final class Replica implements ReplicaView {
       throw refusal;
     }
     waker.recordAppend();
+    exchange.recordAcknowledgement();
     StreamIndex stream = storage.catalog().findStream(streamId);
     return new AppendReply(stream == null ? 0 : stream.getPrefixLength());
   }

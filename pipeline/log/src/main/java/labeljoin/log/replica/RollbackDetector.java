@@ -7,7 +7,6 @@ import java.util.stream.Stream;
 import labeljoin.core.format.Envelope;
 import labeljoin.core.runtime.Clock;
 import labeljoin.core.runtime.EventLoop;
-import labeljoin.core.runtime.Loop;
 import labeljoin.core.runtime.NodeContext;
 import labeljoin.core.runtime.RuntimeStore;
 import labeljoin.core.storage.PositionFile;
@@ -74,10 +73,11 @@ final class RollbackDetector {
   private boolean failing;
 
   /** Reads the file, which blocks on the disk. */
-  RollbackDetector(NodeContext context, EventLoop loop, StateStore.State saved) {
+  RollbackDetector(
+      NodeContext context, EventLoop loop, EventLoop saveLoop, StateStore.State saved) {
     this.clock = context.getClock();
     this.loop = loop;
-    this.saveLoop = context.createLoop(Loop.LOG_POSITION);
+    this.saveLoop = saveLoop;
     this.runtimeStore = context.getRuntimeStore();
     this.file =
         new PositionFile<>(

@@ -30,6 +30,7 @@ public final class RestoreDownload {
       List.of(
           "metadata-position",
           "log-position",
+          "log-peer-positions",
           "highest-version",
           "first-start-honored",
           NodeContext.COPY_MARKER);
