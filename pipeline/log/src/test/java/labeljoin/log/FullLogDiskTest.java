@@ -164,7 +164,12 @@ class FullLogDiskTest {
         60_000);
     List<String> otherIds = new ArrayList<>(cluster.getScorerIds());
     otherIds.removeAll(firstIds);
-    fillDisks(otherIds, Use.LABELS, Use.PREDICTIONS);
+    // A late truncation may free space again.
+    for (int count = 0;
+        count < 3 && otherIds.stream().anyMatch(nodeId -> cluster.getWriter(nodeId).isWritable());
+        count++) {
+      fillDisks(otherIds, Use.LABELS, Use.PREDICTIONS);
+    }
     assertThat(cluster.getScorerIds()).noneMatch(nodeId -> cluster.getWriter(nodeId).isWritable());
 
     for (int round = 0; round < 4; round++) {
