@@ -109,6 +109,7 @@ By ID. The sections after this one have the earlier releases' bugs.
 - [replica-6: a lost commit of ZooKeeper changed a flushed cut](0.4.1/replica-6-lost-metadata-commit-changes-cut.md)
 - [replica-7: `now` goes back after every machine has rebooted (open)](0.4.1/replica-7-now-goes-back-after-a-reboot.md)
 - [replica-9: repeated power losses left every log of ZooKeeper "damaged"](0.4.1/replica-9-repeated-power-loss-tears-every-log.md)
+- [replica-10: a snapshot acknowledges with a replaced machine (open)](0.4.1/replica-10-snapshot-beside-a-replaced-machine.md)
 - [restore-1: a longer retention deleted the predictions whose expiry was postponed](0.4.1/restore-1-longer-retention-deletes-postponed-predictions.md)
 - [restore-2: a second replacement at one address did nothing, and reported success](0.4.1/restore-2-second-replacement-keeps-old-key.md)
 - [restore-3: a paused scorer ran `erase` after its deadline](0.4.1/restore-3-erase-after-its-deadline.md)

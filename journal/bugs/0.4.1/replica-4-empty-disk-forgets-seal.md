@@ -33,12 +33,9 @@ report its seal, go back, and acknowledge again in between.
 
 ## Cost
 
-- A scorer that has rebooted needs a controller, both other members, a coordinator of another zone, or `nodes confirm`. One peer alone is no longer enough. If its disk is empty too, only the first two help.
+- A scorer that has rebooted needs a controller, both other members, [a coordinator that has not gone back with it](check2-1-rebooted-scorer-with-one-peer-refuses.md), or `nodes confirm`. One peer alone is no longer enough. If its disk is empty too, only the first two help.
   Four simulator tests wrote through two rebooted scorers with every other node off. They now call `nodes confirm` first, and those of `ModelServingTest` also restart the processes without it. That state equals replica-5's with a snapshot, so no design serves both.
 - While a coordinator is down, a group with an absent member is not retired, so `nodes remove` of that member waits.
 - The value on tmpfs has two more components, which release 0.4.0 ignores and drops. No file or message has changed. An append tests one more flag.
 
-## Left: replica-10
-
-A machine returns from a snapshot that is older than `nodes replace` of a coordinator and scorer, whose previous machine still runs, and reaches only that machine. Both have the state of a reboot beside a
-lost zone, so they acknowledge, and a flush on the other side passes those records until the partition ends. `LostSealScenarioTest` shows the acknowledgement. Stop a replaced machine.
+A snapshot beside a replaced machine is left, as [replica-10](replica-10-snapshot-beside-a-replaced-machine.md).

@@ -6,15 +6,24 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import labeljoin.control.admin.AdminService;
+import labeljoin.control.agent.AgentProtocol;
+import labeljoin.control.agent.PeerViewClient;
+import labeljoin.core.cluster.Health;
+import labeljoin.core.cluster.ProtocolVersions;
 import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.config.NodeSpec;
 import labeljoin.core.config.Role;
+import labeljoin.core.format.Envelope;
+import labeljoin.core.log.PeerViewReader;
 import labeljoin.core.log.ReplicaGroups;
 import labeljoin.testkit.SimulatedMachine;
+import labeljoin.testkit.SimulatedProcess;
 import labeljoin.testkit.Simulator;
+import labeljoin.testkit.TestClusters;
 import labeljoin.workload.api.ScoreRequest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -65,6 +74,87 @@ class LostSealScenarioTest {
     separate.cluster.start(liveIds.getFirst());
 
     assertThat(tryScore(separate, liveIds.getFirst())).isTrue();
+  }
+
+  /** What has happened to the coordinator in the rebooted scorer's zone. */
+  enum CoordinatorFault {
+    NONE,
+    RESTART,
+    ROLLBACK,
+    REBOOT
+  }
+
+  /** After a rollback or a reboot, that coordinator may have forgotten a seal too. */
+  @ParameterizedTest
+  @EnumSource
+  void acceptsACoordinatorOfItsOwnZoneThatHasNotGoneBack(CoordinatorFault fault) {
+    Scenario separate = new Scenario(2, 9);
+    List<String> scorerIds = separate.cluster.getScorerIds();
+    SimulatedMachine rebooted = separate.simulator.getMachine(scorerIds.getFirst());
+    SimulatedMachine coordinator =
+        separate
+            .listMachines(
+                node ->
+                    node.hasRole(Role.COORDINATOR) && node.zone().equals(rebooted.getSpec().zone()))
+            .getFirst();
+    SimulatedMachine.Snapshot snapshot = coordinator.takeSnapshot();
+    new MembershipChanges(separate.cluster).addNode("c", Role.SCORER);
+    separate.simulator.runForMillis(5000);
+    separate
+        .listMachines(
+            node ->
+                node.zone().equals("c")
+                    || (node.hasRole(Role.COORDINATOR) && !node.id().equals(coordinator.getId())))
+        .forEach(SimulatedMachine::kill);
+    separate.simulator.runForMillis(5000);
+
+    rebooted.losePower();
+    switch (fault) {
+      case NONE -> {}
+      case RESTART -> coordinator.kill();
+      case ROLLBACK -> {
+        coordinator.kill();
+        coordinator.getDisk().restoreSnapshot(snapshot.dataFiles());
+        // It would otherwise catch up from the scorers.
+        separate
+            .simulator
+            .getNetwork()
+            .setFilter(
+                (senderId, _, endpoint, _) ->
+                    senderId.equals(coordinator.getId())
+                        && endpoint.equals(AgentProtocol.FETCH_STATE_ENTRIES));
+      }
+      case REBOOT -> coordinator.losePower();
+    }
+    if (fault != CoordinatorFault.NONE) {
+      separate.cluster.start(coordinator.getId());
+    }
+    separate.cluster.start(rebooted.getId());
+
+    boolean scores = fault == CoordinatorFault.NONE || fault == CoordinatorFault.RESTART;
+    assertThat(tryScore(separate, rebooted.getId())).isEqualTo(scores);
+    Health health = separate.cluster.getNode(rebooted.getId()).state().get(StateKeys.HEALTH);
+    assertThat(health.formatReasons().toString().contains("takes no scores or labels"))
+        .isEqualTo(!scores);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {ProtocolVersions.RELEASE_0_4, ProtocolVersions.RELEASE_0_4_1})
+  void aCoordinatorConfirmsItsGroupsOnlyAfterTheUpgrade(int protocolVersion) {
+    Simulator separate = new Simulator(1, TestClusters.createSpec(3));
+    separate
+        .getMetadata()
+        .putEntry("control.protocol-version", new Envelope("LJPV", 1).encode(protocolVersion));
+    new SimulatedCluster(separate).flush();
+    separate.runForMillis(2000);
+    SimulatedProcess caller = separate.getMachine("n1").getProcess();
+
+    PeerViewReader.View view =
+        separate.await(
+            new PeerViewClient(caller.getNetwork()).readView("n2", caller.createLoop("test")),
+            1000);
+
+    assertThat(view.groupsConfirmed()).isEqualTo(protocolVersion == ProtocolVersions.RELEASE_0_4_1);
   }
 
   /** To n1 and n3, a snapshot of n1 from before the seal would look like that reboot. */

@@ -179,7 +179,9 @@ final class LogCluster {
             throw ServiceException.unavailable(peerId + " is unreachable");
           }
           return new PeerViewReader.View(
-              (peer == null ? published : peer.state()).get(StateKeys.REPLICA_GROUPS), List.of());
+              (peer == null ? published : peer.state()).get(StateKeys.REPLICA_GROUPS),
+              List.of(),
+              /* groupsConfirmed= */ false);
         });
   }
 

@@ -8,9 +8,11 @@ import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.log.ReplicaGroups.Group;
 import labeljoin.core.log.ReplicaGroups.State;
 import labeljoin.log.History.Call;
+import labeljoin.log.protocol.LogProtocol;
 import labeljoin.testkit.SimulatedMachine;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -158,6 +160,67 @@ class LostSealTest {
     cluster.commitPredictions("b1", 1);
   }
 
+  /** The rebooted b1 reaches only a1, which may reach the coordinator or c1. */
+  @ParameterizedTest
+  @CsvSource({
+    "6, true, false, true",
+    "6, false, true, true",
+    "6, false, false, false",
+    "5, true, true, false"
+  })
+  void acceptsAnAnswerThatItsPeerRelaysAfterTheUpgrade(
+      int protocolVersion, boolean hasCoordinator, boolean hasThirdMember, boolean acknowledges) {
+    LogCluster cluster = LogCluster.startHealthy(5, "a1", "b1", "c1");
+    cluster.protocolVersion = protocolVersion;
+    blockLinks(cluster, "b1", "c1", LogCluster.CONTROLLER_ID);
+    if (!hasCoordinator) {
+      cluster.stopController();
+    }
+    if (!hasThirdMember) {
+      cluster.getMachine("c1").kill();
+    }
+
+    cluster.getMachine("b1").losePower();
+    cluster.startScorer("b1");
+
+    assertThat(cluster.runLoad(1000, 100, "b1"))
+        .allMatch(call -> call.isAcknowledged() == acknowledges);
+  }
+
+  /** Member c2 has missed the seal and adopts no groups, so only its relay can tell b2. */
+  @ParameterizedTest
+  @ValueSource(strings = {"a2", LogCluster.CONTROLLER_ID})
+  void learnsOfTheSealThroughTheRelay(String witnessId) {
+    LogCluster cluster = startTwoGroups();
+    SimulatedMachine.Snapshot snapshot = cluster.getMachine("b2").takeSnapshot();
+    cluster.simulator.getNetwork().isolate("c2");
+    waitForState(cluster, State.RETIRED);
+    cluster.simulator.getNetwork().heal();
+    cluster.uninformedIds.addAll(List.of("b2", "c2"));
+    blockLinks(cluster, "b2", "a1", "a2", "b1", "c1", LogCluster.CONTROLLER_ID);
+    Stream.of("a1", "a2", "b1", "c1", LogCluster.CONTROLLER_ID)
+        .filter(nodeId -> !nodeId.equals(witnessId))
+        .forEach(nodeId -> blockLinks(cluster, "c2", nodeId));
+    cluster
+        .simulator
+        .getNetwork()
+        .setFilter(
+            (senderId, _, endpoint, _) ->
+                senderId.equals("c2") && endpoint.equals(LogProtocol.SYNC));
+
+    loseState(cluster, "b2", StateLoss.SNAPSHOT_RESTORE, snapshot);
+    cluster.startScorer("b2");
+
+    assertThat(cluster.runLoad(3000, 100, "b2")).noneMatch(Call::isAcknowledged);
+  }
+
+  private static void blockLinks(LogCluster cluster, String nodeId, String... otherIds) {
+    for (String otherId : otherIds) {
+      cluster.simulator.getNetwork().block(nodeId, otherId);
+      cluster.simulator.getNetwork().block(otherId, nodeId);
+    }
+  }
+
   private static LogCluster startTwoGroups() {
     LogCluster cluster = LogCluster.startHealthy(1, "a1", "a2", "b1", "b2", "c1", "c2");
     cluster.runLoad(500, 50, "b2");
@@ -168,12 +231,7 @@ class LostSealTest {
   private static void isolatePair(LogCluster cluster) {
     cluster.simulator.getNetwork().heal();
     for (String nodeId : List.of("b2", "c2")) {
-      Stream.of("a1", "a2", "b1", "c1", LogCluster.CONTROLLER_ID)
-          .forEach(
-              otherId -> {
-                cluster.simulator.getNetwork().block(nodeId, otherId);
-                cluster.simulator.getNetwork().block(otherId, nodeId);
-              });
+      blockLinks(cluster, nodeId, "a1", "a2", "b1", "c1", LogCluster.CONTROLLER_ID);
     }
   }
 

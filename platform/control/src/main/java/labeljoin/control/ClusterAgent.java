@@ -18,6 +18,7 @@ import labeljoin.control.agent.AgentProtocol.Version;
 import labeljoin.control.agent.AgentStorage;
 import labeljoin.control.agent.Broadcast;
 import labeljoin.control.agent.ControllerCalls;
+import labeljoin.control.agent.GroupsWitness;
 import labeljoin.control.agent.HealthReports;
 import labeljoin.control.agent.StateCache;
 import labeljoin.control.agent.StateLease;
@@ -72,6 +73,7 @@ public final class ClusterAgent implements ClusterState {
   private final StateCache stateEntries = new StateCache();
   private final HealthReports health = new HealthReports();
   private final AgentStorage storage;
+  private final GroupsWitness groupsWitness;
   private final ControllerCalls calls;
   private final StateLease lease;
   private final Set<NodeSpec> addressedNodes;
@@ -100,6 +102,7 @@ public final class ClusterAgent implements ClusterState {
     random = context.createRandom();
     incarnation = random.nextLong(1, Long.MAX_VALUE);
     storage = new AgentStorage(context);
+    groupsWitness = new GroupsWitness(context.getRuntimeStore());
     calls = new ControllerCalls(context, loop);
     lease = new StateLease(context, loop, this, this::probeAndFetch);
     addressedNodes = new HashSet<>(context.getCluster().initialNodes());
@@ -302,7 +305,8 @@ public final class ClusterAgent implements ClusterState {
                             .version()
                             .isAfter(known.versions().getOrDefault(value.name(), Version.NONE)))
                 .toList(),
-            /* renewsLease= */ false));
+            /* renewsLease= */ false,
+            groupsWitness.isConfirmed(getGroupsVersion())));
   }
 
   private void pollController(String controllerId) {
@@ -490,6 +494,16 @@ public final class ClusterAgent implements ClusterState {
       updateRestoredState();
       storage.saveStateEntries(stateEntries.getDurableValues());
     }
+    // A process of release 0.4.0 would store newer groups without recording their version.
+    if (getProtocolVersion() >= ProtocolVersions.RELEASE_0_4_1) {
+      Version groupsVersion = getGroupsVersion();
+      groupsWitness.recordVersion(
+          groupsVersion, update.renewsLease() && groupsVersion.epoch() == update.version().epoch());
+    }
+  }
+
+  private Version getGroupsVersion() {
+    return stateEntries.getVersion(StateKeys.REPLICA_GROUPS);
   }
 
   private void addAddresses(Membership membership) {

@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import labeljoin.core.format.PackedMessage;
+import labeljoin.core.log.PeerViewReader;
 import labeljoin.core.log.ReplicaGroups;
 import labeljoin.core.runtime.Endpoint;
 import labeljoin.log.protocol.RangeSet.Range;
@@ -38,7 +39,31 @@ public final class LogProtocol {
           LengthReply.class,
           Endpoint.TrafficClass.SCORING);
 
+  /** From a rebooted replica: asks a peer for the view of a node that it cannot reach itself. */
+  public static final Endpoint<RelayRequest, RelayReply> RELAY_VIEW =
+      new Endpoint<>(
+          "log.relay-view", 1, RelayRequest.class, RelayReply.class, Endpoint.TrafficClass.CONTROL);
+
+  /** From that peer: returns a replica's groups, which may be newer than those of its agent. */
+  public static final Endpoint<Endpoint.Empty, ReplicaGroups> READ_GROUPS =
+      new Endpoint<>(
+          "log.read-groups",
+          1,
+          Endpoint.Empty.class,
+          ReplicaGroups.class,
+          Endpoint.TrafficClass.CONTROL);
+
   private LogProtocol() {}
+
+  /**
+   * Names the node to ask.
+   *
+   * @param isMember whether to ask its replica too
+   */
+  public record RelayRequest(String nodeId, int generation, boolean isMember) {}
+
+  /** That node's answers. {@code replicaGroups} is null unless the request asked for them. */
+  public record RelayReply(PeerViewReader.View view, @Nullable ReplicaGroups replicaGroups) {}
 
   /**
    * At least one chunk of one stream, in stream order.

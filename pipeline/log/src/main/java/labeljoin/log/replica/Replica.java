@@ -45,6 +45,7 @@ public final class Replica implements ReplicaView {
 
   private final NodeContext context;
   private final ClusterState clusterState;
+  private final PeerViewReader viewReader;
   private final EventLoop loop;
   private final StateStore stateStore;
 
@@ -74,6 +75,7 @@ public final class Replica implements ReplicaView {
       EventLoop loop) {
     this.context = context;
     this.clusterState = clusterState;
+    this.viewReader = viewReader;
     this.loop = loop;
     EventLoop maintenanceLoop = context.createLoop(Loop.LOG_MAINTENANCE);
     StateStore.State saved = StateStore.loadState(context);
@@ -286,6 +288,7 @@ public final class Replica implements ReplicaView {
           sealGuard.recordPoll(request.groupsVersion(), stateStore.getSaved().groups().version());
           return CompletableFuture.completedFuture(pollResponder.handleRequest(request));
         });
+    ViewRelay.serveEndpoints(network, loop, viewReader, this::getGroups);
     network.serve(LogProtocol.FETCH, loop, (_, request) -> reader.fetchChunks(request));
   }
 
@@ -354,7 +357,7 @@ public final class Replica implements ReplicaView {
     Health health =
         new Health(
             pollResponder.isKnownToCollector() ? pendingCount : Math.max(1, pendingCount),
-            List.of(),
+            sealGuard.listWaitReasons(),
             List.of());
     if (!health.equals(reportedHealth)) {
       reportedHealth = health;

@@ -61,13 +61,15 @@ public final class AgentProtocol {
    *     entries
    * @param history covers the state entries too; it omits the terms that the caller has
    * @param renewsLease whether the sender is a controller with a recent commit
+   * @param groupsConfirmed an agent's {@link GroupsWitness#isConfirmed}; release 0.4.0 omits it
    */
   public record Update(
       Version version,
       long metadataPosition,
       MetadataHistory history,
       List<StateEntry> stateEntries,
-      boolean renewsLease) {}
+      boolean renewsLease,
+      boolean groupsConfirmed) {}
 
   /** Says that a term has begun on the sender. */
   public record Announcement(long epoch) {}

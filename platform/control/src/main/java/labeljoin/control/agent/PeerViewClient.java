@@ -41,7 +41,8 @@ public final class PeerViewClient implements PeerViewReader {
         findValue(update, StateKeys.REPLICA_GROUPS),
         membership == null
             ? List.of()
-            : membership.members().stream().map(Membership.Member::spec).toList());
+            : membership.members().stream().map(Membership.Member::spec).toList(),
+        update.groupsConfirmed());
   }
 
   private static <T> @Nullable T findValue(Update update, StateKey<T> stateKey) {

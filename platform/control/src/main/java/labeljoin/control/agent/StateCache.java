@@ -116,6 +116,12 @@ public final class StateCache {
     return received.values().stream().filter(StateEntry::durable).toList();
   }
 
+  /** Returns {@link Version#NONE} unless a published value has been applied. */
+  public Version getVersion(StateKey<?> stateKey) {
+    StateEntry entry = received.get(stateKey.name());
+    return entry == null ? Version.NONE : entry.version();
+  }
+
   public Map<String, Version> getDurableVersions() {
     Map<String, Version> versions = new TreeMap<>();
     getDurableValues().forEach(value -> versions.put(value.name(), value.version()));

@@ -230,6 +230,7 @@ public final class StatePublisher {
         metadataPosition.getAsLong(),
         knowsTerm ? history.keepLastTerms(1) : history,
         values,
-        leadership.isValid());
+        leadership.isValid(),
+        /* groupsConfirmed= */ false);
   }
 }

@@ -13,8 +13,9 @@ public interface PeerViewReader {
    *
    * @param groups null if the node has received none
    * @param members empty if the node has received no membership
+   * @param groupsConfirmed whether {@code groups} are as new as all that the node has ever stored
    */
-  record View(@Nullable ReplicaGroups groups, List<NodeSpec> members) {}
+  record View(@Nullable ReplicaGroups groups, List<NodeSpec> members, boolean groupsConfirmed) {}
 
   CompletableFuture<View> readView(String nodeId, EventLoop replyLoop);
 }
