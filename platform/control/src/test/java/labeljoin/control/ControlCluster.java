@@ -12,6 +12,7 @@ import labeljoin.control.agent.MemberCheck;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.ControllerTerm;
+import labeljoin.core.cluster.DeliveryPoll;
 import labeljoin.core.cluster.Health;
 import labeljoin.core.cluster.Membership;
 import labeljoin.core.cluster.StateKeys;
@@ -20,6 +21,7 @@ import labeljoin.core.config.NodeSpec;
 import labeljoin.core.config.Role;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.join.JoinReader;
+import labeljoin.core.runtime.Endpoint;
 import labeljoin.testkit.SimulatedProcess;
 import labeljoin.testkit.Simulator;
 import labeljoin.testkit.TestClusters;
@@ -73,6 +75,12 @@ final class ControlCluster {
     SimulatedProcess process = simulator.getMachine(nodeId).start();
     ClusterAgent agent = ClusterAgent.start(process);
     MemberCheck.serveEndpoints(process);
+    process
+        .getNetwork()
+        .serve(
+            DeliveryPoll.NOTIFY_SCHEMA_CHANGE,
+            process.createLoop("schema-notices"),
+            (_, _) -> CompletableFuture.completedFuture(Endpoint.Empty.INSTANCE));
     Controller controller =
         process.getSelf().hasRole(Role.COORDINATOR)
             ? Controller.start(
