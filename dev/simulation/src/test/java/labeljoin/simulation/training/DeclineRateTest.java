@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import labeljoin.core.config.ConfigParser;
@@ -101,6 +102,36 @@ class DeclineRateTest {
     assertThat(newest).isGreaterThan(firstRollback);
     assertThat(fixture.runAdminCommand(admin -> admin.rollback(version)).version())
         .isGreaterThan(newest);
+  }
+
+  /** The trainer repeats the dropped call, so its round outlasts the rollback. */
+  @ParameterizedTest
+  @ValueSource(strings = {"stage-learner", "publish-tables"})
+  void aRoundInProgressPublishesNoMerchantTablesAfterARollback(String delayedEndpoint) {
+    TrainingFixture fixture = new TrainingFixture(1, 9);
+    fixture.simulator.runForMillis(DAY_WALL_MILLIS / 2);
+    ImportedModel model =
+        createStepModel(List.of("amount", "merchant_fraud_rate"), SteadyTraffic.CONFIG_YAML);
+    int version = fixture.runAdminCommand(admin -> admin.importModel(model)).version();
+    fixture.waitForVersions(2, TrainingFixture.TIMEOUT_MILLIS);
+    AtomicBoolean hasDroppedCall = new AtomicBoolean();
+    fixture
+        .simulator
+        .getNetwork()
+        .setFilter(
+            (_, _, endpoint, _) -> {
+              boolean isDelayed = endpoint.name().endsWith(delayedEndpoint);
+              hasDroppedCall.compareAndSet(false, isDelayed);
+              return isDelayed;
+            });
+    fixture.simulator.waitUntil(
+        "the trainer calls " + delayedEndpoint, hasDroppedCall::get, DAY_WALL_MILLIS);
+
+    int rollback = fixture.runAdminCommand(admin -> admin.rollback(version)).version();
+    fixture.simulator.getNetwork().setFilter((_, _, _, _) -> false);
+    fixture.simulator.runForMillis(DAY_WALL_MILLIS);
+
+    assertThat(fixture.reader.getManifests(0).getLast().version()).isEqualTo(rollback);
   }
 
   @Test
