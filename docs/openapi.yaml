@@ -705,7 +705,7 @@ paths:
       summary: Publishes an XGBoost JSON or LightGBM text model as a version and pins it, or stages it. Scope model.
       parameters:
         - {name: stage, in: query, description: Stores the model as the candidate of this name instead., schema: {type: string}}
-        - {name: force, in: query, description: "Skips the check that gives 409 for a model that is plainly wrong on recent payments.", schema: {type: boolean}}
+        - {name: force, in: query, description: "Skips the check that gives 409 for a model that is plainly wrong, or whose new feature has too few payments for the decline rate.", schema: {type: boolean}}
       requestBody:
         required: true
         content: {application/octet-stream: {schema: {type: string, description: The file that save_model wrote.}}}
@@ -744,7 +744,7 @@ paths:
       operationId: promoteCandidate
       summary: Publishes a candidate as a version. A staged one is pinned, and learner ends any pin. Scope model.
       parameters:
-        - {name: force, in: query, description: "Skips the check that gives 409 for a model that is plainly wrong on recent payments.", schema: {type: boolean}}
+        - {name: force, in: query, description: "Skips the check that gives 409 for a model that is plainly wrong, or whose new feature has too few payments for the decline rate.", schema: {type: boolean}}
         - {name: name, in: path, required: true, schema: {type: string}}
       responses:
         "200": {description: The version., content: {application/json: {schema: {$ref: "#/components/schemas/Manifest"}}}}

@@ -37,6 +37,8 @@ By ID. The sections after this one have the earlier releases' bugs.
 - [check5-4: `payments import` lost a dated label near the retention's limit](0.4.1/check5-4-import-loses-a-dated-label-near-the-retention.md)
 - [check6-1: a restore emptied the training sample by the backup's retention](0.4.1/check6-1-restore-empties-the-training-sample.md)
 - [check6-2: a backfilled payment expired unread while the join was down (partly open)](0.4.1/check6-2-backfill-expires-while-the-join-is-down.md)
+- [clients-1, clients-4, clients-5: a decline rate's threshold was fitted to part of a day](0.4.1/clients-1-threshold-fits-part-of-a-day.md)
+- [clients-2: `policy set --decline-rate` failed while the join was down](0.4.1/clients-2-decline-rate-needs-the-join.md)
 - [clients-3: `payments import` accepted an aggregate's key that was formatted as a number](0.4.1/clients-3-import-keeps-reformatted-key.md)
 - [core2-1: a snapshot hides a loss in two zones (fixed where any evidence survives)](0.4.1/core2-1-snapshot-hides-loss-in-two-zones.md)
 - [core2-2: with TLS, a machine whose clock was far off never rejoined](0.4.1/core2-2-tls-with-a-wrong-clock.md)
@@ -121,7 +123,7 @@ By ID. The sections after this one have the earlier releases' bugs.
 - [skew-3: the learner's fraud rate halved while an imported model declined by a log-only feature](0.4.1/skew-3-explored-payments-have-no-weight.md)
 - [skew-4: `--decline-rate 0.02` declined 19% while the newest frontier lagged](0.4.1/skew-4-threshold-fits-old-payments.md)
 - [skew-5: a rollback published a model that reads a retired feature](0.4.1/skew-5-rollback-reads-retired-feature.md)
-- [skew-6: a model of a new feature declined 30% instead of 2% (partly open)](0.4.1/skew-6-threshold-ignores-a-new-feature.md)
+- [skew-6: a model of a new feature declined 30% instead of 2%](0.4.1/skew-6-threshold-ignores-a-new-feature.md)
 - [skew-7: a decline rate got the threshold of another model](0.4.1/skew-7-decline-rate-races-with-a-version.md)
 - [skew-8: `policy clear` stopped publishing with `feed_silent`](0.4.1/skew-8-policy-clear-stops-publishing.md)
 - [skew-9: history with reversals caused a `feed_changed` that never ended](0.4.1/skew-9-imported-reversals-cause-feed-changed.md)

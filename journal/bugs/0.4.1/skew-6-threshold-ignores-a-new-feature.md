@@ -1,4 +1,4 @@
-# skew-6: a model of a new feature declined 30% instead of 2% (partly open)
+# skew-6: a model of a new feature declined 30% instead of 2%
 
 - **Found by** a model that tested 0.4.0. It added a feature, began to send it, and at once imported a model that reads it.
 - **Cause.** The threshold was fitted to a day of records that mostly lacked the feature.
@@ -8,4 +8,7 @@
 - **Rejected, by reasoning.** Drawing the feature for the earlier records ignores its correlations. Waiting for enough payments approves everything meanwhile.
 - **Tests.** `DeclineRateTest.anImportedModelOfANewFeatureKeepsTheRate`, and three of `ThresholdFitTest`.
 - **Cost.** Such a threshold rests on few payments, and an import is followed by about five more scans.
-- **Open** (skew-6b). Under about 40 payments with the feature contradict nothing, so the rate is off until the first check takes effect. The tester's script, whose fast clock puts that check 48 minutes later, still fails on two of three seeds: 8% in the first 3 hours, and 25% without the early checks. `keepsTheRateIfFivePaymentsHaveANewFeature` is expected to fail.
+- **skew-6b.** Under about 40 payments with the feature contradicted nothing, so the first 3 hours of the tester's script declined 8% on two of three seeds. No threshold can be fitted to so few.
+  `models import` and `promote` now answer 409 until about 10 / R payments have followed the feature's start, and name the feature. `--force` skips that.
+  On three processes the tester's script ended with that refusal, after 46 payments. A copy that repeats the import then declined 2.2% to 2.5% in four periods of 6 hours, in one run.
+  `namesANewFeatureThatTooFewPaymentsHave` replaces the test that was expected to fail. Such a command scans the join once more, up to 7 days while a feature seems new.

@@ -86,6 +86,26 @@ class DeclineRateTest {
     assertThat(Objects.requireNonNull(restored.threshold()).score()).isLessThan(1);
   }
 
+  /** The controller's call has 10 s, and {@code policy set} makes only one. */
+  @Test
+  void aPolicyGetsAThresholdWhileTheJoinsScanDoesNotEnd() {
+    TrainingFixture fixture = new TrainingFixture(1, 9);
+    fixture.simulator.runForMillis(DAY_WALL_MILLIS / 2);
+    fixture.runAdminCommand(admin -> admin.importModel(createStepModel()));
+    fixture
+        .simulator
+        .getNetwork()
+        .setFilter((_, _, endpoint, _) -> endpoint.name().startsWith("join.scan"));
+
+    var result =
+        fixture.startAdminCommand(
+            admin -> admin.setPolicy(new Policy(Policy.NO_THRESHOLD, RATE, 0.05f, null)));
+
+    fixture.simulator.await(result, TrainingFixture.TIMEOUT_MILLIS);
+    assertThat(fixture.cluster.getNode("n1").state().getSchema().policies().getNewest().policy())
+        .matches(policy -> policy.threshold() < 1);
+  }
+
   @Test
   void aSecondRollbackRestoresTheMerchantTablesOfAPinnedModel() {
     TrainingFixture fixture = new TrainingFixture(1, 3);

@@ -3,7 +3,13 @@ package labeljoin.learning.learner;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
 import labeljoin.core.model.Model;
 import labeljoin.core.record.DerivedFeatures;
 import labeljoin.core.record.Policy;
@@ -17,7 +23,8 @@ import labeljoin.learning.model.RetiredFeatures;
  * rate, had a model scored them. It takes whole days from the newest back, since traffic varies by
  * the hour, and as few as give a stable result. It uses no day that the newest contradicts, so that
  * it follows an attack. Nor does it use the payments before a new feature, if the later ones
- * contradict them. Not thread-safe.
+ * contradict them. Hours that the newest day lacks, as after an import, come from the next days.
+ * Not thread-safe.
  */
 public final class ThresholdFit {
   /** A threshold is checked once the payments that it was fitted to are this old. */
@@ -48,8 +55,24 @@ public final class ThresholdFit {
   /** Half of the time until a drift has made the next revision due. */
   private static final double MEAN_SERVING_DAYS = 0.25;
 
+  /** A day fills the newest one's missing hours if those have this share of its payments. */
+  private static final double MIN_GAP_SHARE = 0.1;
+
+  /** A feature whose last payment is not in this newest share of its period has ended. */
+  private static final double MAX_ABSENT_SHARE = 0.1;
+
+  private static final long HOUR_MILLIS = 3_600_000;
+  private static final int ALL_HOURS = (1 << 24) - 1;
+
   private record ScoredPayment(
-      float score, double weight, double declineProbability, long eventTime) {}
+      float score, double weight, double declineProbability, long eventTime) {
+    int getHourBit() {
+      return 1 << Math.floorMod(Math.floorDiv(eventTime, HOUR_MILLIS), 24);
+    }
+  }
+
+  /** The payments since the first one with a feature that no older day has. */
+  private record NewFeature(int index, List<ScoredPayment> payments) {}
 
   /** The declines beyond the rate, as a share of it. */
   private record Deviation(double value, double standardError) {}
@@ -57,15 +80,15 @@ public final class ThresholdFit {
   private final Policy policy;
   private final Model model;
   private final Schema schema;
-  private final PredictionRecord record;
-
-  /** The features that the model may read without any earlier payment having them. */
-  private final int[] importedFeatures;
+  private final PredictionRecord[] batch = new PredictionRecord[Model.MAX_BATCH_SIZE];
+  private final double[] batchWeights = new double[batch.length];
+  private int batchCount;
 
   /**
-   * By element of {@link #importedFeatures}: the event time of the earliest payment that has it.
+   * By index of each feature that the model may read without any earlier payment having it: the
+   * event times of the newest day's payments that have it. An older day's payment removes it.
    */
-  private final long[] firstPresenceTimes;
+  private final Map<Integer, LongSummaryStatistics> presenceTimes = new TreeMap<>();
 
   private final List<ScoredPayment> scored = new ArrayList<>();
   private final List<List<ScoredPayment>> days = new ArrayList<>();
@@ -75,6 +98,13 @@ public final class ThresholdFit {
   private double lowestError = Double.POSITIVE_INFINITY;
   private int fittedDayCount;
   private boolean isComplete;
+  private int readDayCount;
+  private long rowCount;
+
+  /** A bit for each hour of the day in which the newest of {@link #days} has payments. */
+  private int coveredHours;
+
+  private List<NewFeature> newFeatures = List.of();
 
   /**
    * Starts at the newest day.
@@ -86,52 +116,95 @@ public final class ThresholdFit {
     this.policy = policy;
     this.model = model;
     this.schema = schema;
-    record = new PredictionRecord(schema);
-    importedFeatures = model.listImportedFeatures();
-    firstPresenceTimes = new long[importedFeatures.length];
-    Arrays.fill(firstPresenceTimes, Long.MAX_VALUE);
+    Arrays.setAll(batch, _ -> new PredictionRecord(schema));
+    for (int index : model.listImportedFeatures()) {
+      presenceTimes.put(index, new LongSummaryStatistics());
+    }
   }
 
   /** Returns how many days the payments that are added next precede the newest one. */
   public int getDayIndex() {
-    return days.size();
+    return readDayCount;
   }
 
   /** Adds a record that stands for {@code weight} payments. */
   public void addPayment(byte[] encodedRecord, double weight) {
+    PredictionRecord record = batch[batchCount];
     RetiredFeatures.decodeWithoutRetired(record, encodedRecord, schema);
     if (DerivedFeatures.areMissing(record)) {
       model.deriveFeatures(record);
     }
-    for (int index = 0; index < firstPresenceTimes.length; index++) {
-      if (record.eventTime < firstPresenceTimes[index]
-          && record.isPresent(importedFeatures[index])) {
-        firstPresenceTimes[index] = record.eventTime;
-      }
+    if (readDayCount > 0) {
+      presenceTimes.keySet().removeIf(record::isPresent);
     }
-    openDay.add(
-        new ScoredPayment(
-            model.score(record),
-            weight,
-            1 - policy.getExploreProbability(record),
-            record.eventTime));
+    presenceTimes.forEach(
+        (index, times) -> {
+          if (record.isPresent(index)) {
+            times.accept(record.eventTime);
+          }
+        });
+    batchWeights[batchCount++] = weight;
+    if (batchCount == batch.length) {
+      scoreBatch();
+    }
   }
 
   /** Returns whether {@link #getThreshold} needs the day before too. */
   public boolean finishDay() {
-    days.add(openDay);
-    openDay = new ArrayList<>();
-    isComplete = isComplete || !fitDays() || days.size() == MAX_DAY_COUNT;
-    return !isComplete;
+    return finishDay(Long.MAX_VALUE);
   }
 
-  /** Like {@link #finishDay}, for {@link #reviseThreshold}. */
+  /**
+   * The same, but after {@code maxRowCount} records it asks for no day that only adds precision.
+   */
+  public boolean finishDay(long maxRowCount) {
+    scoreBatch();
+    List<ScoredPayment> day = openDay;
+    openDay = new ArrayList<>();
+    readDayCount++;
+    rowCount += day.size();
+    List<ScoredPayment> missing =
+        day.stream().filter(payment -> (coveredHours & payment.getHourBit()) == 0).toList();
+    if (days.size() <= 1 && sumWeights(missing) > MIN_GAP_SHARE * sumWeights(day)) {
+      extendNewestDay(missing);
+    } else if (!day.isEmpty()) {
+      days.add(day);
+      isComplete = isComplete || !fitDays();
+    }
+    newFeatures = listNewFeatures();
+    return readDayCount < MAX_DAY_COUNT
+        && ((!isComplete && (rowCount < maxRowCount || threshold.equals(Threshold.NONE)))
+            || (days.size() <= 1 && coveredHours != ALL_HOURS)
+            || !newFeatures.isEmpty());
+  }
+
+  /** Like {@link #finishDay()}, for {@link #reviseThreshold}. */
   public boolean finishRevisionDay() {
-    return finishDay() || days.size() < TREND_DAY_COUNT;
+    return finishDay() || readDayCount < TREND_DAY_COUNT;
   }
 
   public Threshold getThreshold() {
-    return threshold;
+    return findPaymentsWithNewFeature()
+        .map(payments -> fitThreshold(payments, policy.declineRate()))
+        .orElse(threshold);
+  }
+
+  /** Returns why too few payments have a new feature for any threshold, if so. */
+  public Optional<String> describeUnfittedFeature() {
+    return newFeatures.stream()
+        .filter(feature -> !hasEnoughRows(feature.payments()))
+        .findFirst()
+        .map(
+            feature ->
+                String.format(
+                    Locale.ROOT,
+                    "the model reads the feature %s, which has been sent for only %.0f payments; its threshold for decline_rate %s needs about %.0f",
+                    schema.features().get(feature.index()).name(),
+                    sumWeights(feature.payments()),
+                    policy.declineRate(),
+                    feature.payments().getFirst().weight()
+                        * MIN_DECLINED_ROW_COUNT
+                        / policy.declineRate()));
   }
 
   /**
@@ -140,23 +213,64 @@ public final class ThresholdFit {
    */
   public Threshold reviseThreshold() {
     Threshold current = new Threshold(policy.threshold());
-    if (threshold.equals(Threshold.NONE)) {
+    if (getThreshold().equals(Threshold.NONE)) {
       return current;
     }
+    Optional<List<ScoredPayment>> latest = findPaymentsWithNewFeature();
+    List<ScoredPayment> payments = latest.orElse(fitted);
     double pastRate =
         policy.declineRate()
-            * StrictMath.exp(-estimateDailyGrowth() * (fittedDayCount / 2.0 + MEAN_SERVING_DAYS));
-    Threshold revised = fitThreshold(fitted, pastRate);
+            * (latest.isPresent()
+                ? 1
+                : StrictMath.exp(
+                    -estimateDailyGrowth() * (fittedDayCount / 2.0 + MEAN_SERVING_DAYS)));
+    Threshold revised = fitThreshold(payments, pastRate);
     double gain =
-        Math.abs(measureDeviation(fitted, current, pastRate).value())
-            - Math.abs(measureDeviation(fitted, revised, pastRate).value());
-    return gain > Math.max(MIN_GAIN, lowestError) ? revised : current;
+        Math.abs(measureDeviation(payments, current, pastRate).value())
+            - Math.abs(measureDeviation(payments, revised, pastRate).value());
+    double error =
+        latest.isPresent()
+            ? measureDeviation(payments, revised, pastRate).standardError()
+            : lowestError;
+    return gain > Math.max(MIN_GAIN, error) ? revised : current;
+  }
+
+  private void scoreBatch() {
+    if (batchCount > 0) {
+      model.scoreBatch(batch, batchCount);
+    }
+    for (int index = 0; index < batchCount; index++) {
+      PredictionRecord record = batch[index];
+      openDay.add(
+          new ScoredPayment(
+              record.score,
+              batchWeights[index],
+              1 - policy.getExploreProbability(record),
+              record.eventTime));
+    }
+    batchCount = 0;
+  }
+
+  /** Starts the fit again, with {@code payments} added to the newest day. */
+  private void extendNewestDay(List<ScoredPayment> payments) {
+    if (days.isEmpty()) {
+      days.add(new ArrayList<>());
+    }
+    days.getFirst().addAll(payments);
+    payments.forEach(payment -> coveredHours |= payment.getHourBit());
+    scored.clear();
+    threshold = Threshold.NONE;
+    lowestError = Double.POSITIVE_INFINITY;
+    isComplete = !fitDays();
   }
 
   /**
    * Returns the logarithmic growth of the rate at a fixed threshold; 0 for a step, or for chance.
    */
   private double estimateDailyGrowth() {
+    if (days.size() < TREND_DAY_COUNT) {
+      return 0;
+    }
     List<Deviation> deviations =
         days.stream()
             .limit(TREND_DAY_COUNT)
@@ -174,7 +288,7 @@ public final class ThresholdFit {
             deviations.getFirst().standardError(), deviations.getLast().standardError());
     double lowest =
         Arrays.stream(growths).map(growth -> growth * Math.signum(total)).min().orElseThrow();
-    // A day without payments gives NaN, which fails both comparisons.
+    // A day without a decline can give NaN, which fails both comparisons.
     boolean isSteady = lowest > 0 && Math.abs(total) > MAX_NEWEST_DAY_DEVIATION * error;
     if (!isSteady) {
       return 0;
@@ -191,14 +305,6 @@ public final class ThresholdFit {
     if (scored.stream().filter(payment -> candidate.isReachedBy(payment.score())).count()
         < MIN_DECLINED_ROW_COUNT) {
       return true;
-    }
-    List<ScoredPayment> latest = findPaymentsWithNewFeature(candidate);
-    if (!latest.isEmpty()) {
-      threshold = fitThreshold(latest, policy.declineRate());
-      lowestError = measureDeviation(latest, threshold, policy.declineRate()).standardError();
-      fitted = latest;
-      fittedDayCount = days.size() - 1;
-      return false;
     }
     Deviation newest = measureDeviation(days.getFirst(), candidate, policy.declineRate());
     if (!threshold.equals(Threshold.NONE)
@@ -217,32 +323,63 @@ public final class ThresholdFit {
   }
 
   /**
-   * Returns the payments since an imported feature first appeared, if they contradict {@code
-   * candidate}. Otherwise returns none.
+   * Returns the imported features that began within the newest day and go on, if the payments since
+   * then contradict {@link #threshold}, or are too few to tell. A daily or weekly batch that alone
+   * has a feature is none, once its previous one has been added.
    */
-  private List<ScoredPayment> findPaymentsWithNewFeature(Threshold candidate) {
-    List<ScoredPayment> byTime =
-        scored.stream()
-            .sorted(Comparator.comparingLong(ScoredPayment::eventTime).reversed())
-            .toList();
-    long[] startTimes = Arrays.stream(firstPresenceTimes).sorted().toArray();
+  private List<NewFeature> listNewFeatures() {
+    List<NewFeature> features = new ArrayList<>();
+    if (!hasEnoughRows(scored)) {
+      return features;
+    }
+    Map<Long, List<ScoredPayment>> paymentsByStart = new HashMap<>();
+    presenceTimes.forEach(
+        (index, times) -> {
+          List<ScoredPayment> later =
+              paymentsByStart.computeIfAbsent(times.getMin(), this::selectPaymentsIfUnfitted);
+          if (!later.isEmpty()
+              && later.stream().filter(payment -> payment.eventTime() > times.getMax()).count()
+                  <= MAX_ABSENT_SHARE * later.size() + MIN_DECLINED_ROW_COUNT) {
+            features.add(new NewFeature(index, later));
+          }
+        });
+    return features;
+  }
+
+  /** Returns the payments from {@code startTime} on, unless {@link #threshold} fits them. */
+  private List<ScoredPayment> selectPaymentsIfUnfitted(long startTime) {
+    List<ScoredPayment> later =
+        scored.stream().filter(payment -> payment.eventTime() >= startTime).toList();
     double excess = 0;
     double observedVariance = 0;
     double expectedVariance = 0;
-    for (ScoredPayment payment : byTime) {
-      double term = computeExcess(payment, candidate, policy.declineRate());
+    for (ScoredPayment payment : later) {
+      double term = computeExcess(payment, threshold, policy.declineRate());
       excess += term;
       observedVariance += term * term;
       expectedVariance += payment.weight() * payment.weight() * policy.declineRate();
-      if (excess * excess
-              > MIN_NEW_FEATURE_CHI_SQUARED * Math.max(observedVariance, expectedVariance)
-          && Arrays.binarySearch(startTimes, payment.eventTime()) >= 0) {
-        List<ScoredPayment> later =
-            scored.stream().filter(other -> other.eventTime() >= payment.eventTime()).toList();
-        return later.size() < scored.size() ? later : List.of();
-      }
     }
-    return List.of();
+    boolean isUnfitted =
+        hasEnoughRows(later)
+            ? excess * excess
+                > MIN_NEW_FEATURE_CHI_SQUARED * Math.max(observedVariance, expectedVariance)
+            : 2 * later.size() < scored.size();
+    return isUnfitted && later.size() < scored.size() ? later : List.of();
+  }
+
+  private Optional<List<ScoredPayment>> findPaymentsWithNewFeature() {
+    return newFeatures.stream()
+        .map(NewFeature::payments)
+        .filter(this::hasEnoughRows)
+        .min(Comparator.comparingInt(List::size));
+  }
+
+  private boolean hasEnoughRows(List<ScoredPayment> payments) {
+    return payments.size() * policy.declineRate() >= MIN_DECLINED_ROW_COUNT;
+  }
+
+  private static double sumWeights(List<ScoredPayment> payments) {
+    return payments.stream().mapToDouble(ScoredPayment::weight).sum();
   }
 
   private static double computeExcess(

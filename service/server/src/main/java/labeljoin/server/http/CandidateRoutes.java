@@ -6,19 +6,23 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
 import labeljoin.core.model.Model;
+import labeljoin.core.record.Policy;
 import labeljoin.learning.importer.ImportedModel;
 import labeljoin.learning.importer.ModelHeap;
 import labeljoin.learning.quality.ModelReview;
 import labeljoin.learning.quality.QualityReport;
 import labeljoin.learning.trainer.ModelAdmin;
+import labeljoin.learning.trainer.ThresholdFitter;
 import labeljoin.learning.trainer.protocol.CandidateReader;
 import labeljoin.learning.trainer.protocol.CandidateReader.LoadedCandidate;
 import labeljoin.learning.trainer.protocol.CandidateReader.Summary;
+import labeljoin.node.NodeServices;
 import labeljoin.server.api.Blocking;
 import labeljoin.server.api.ScorerApi;
 import labeljoin.server.http.json.ClusterWriter;
@@ -28,10 +32,19 @@ import labeljoin.server.security.Authorizer;
 final class CandidateRoutes {
   private final ScorerApi api;
   private final ClusterWriter clusterWriter;
+  private final ThresholdFitter thresholds;
 
   CandidateRoutes(ScorerApi api) {
     this.api = api;
     clusterWriter = new ClusterWriter(api);
+    NodeServices services = api.services;
+    thresholds =
+        new ThresholdFitter(
+            services.context(),
+            services.state(),
+            services.cuts(),
+            services.join(),
+            services.archive());
   }
 
   List<Route> getRoutes() {
@@ -100,20 +113,35 @@ final class CandidateRoutes {
   }
 
   /**
-   * Throws {@code CONFLICT} if the model is plainly wrong, unless the request has {@code force}.
+   * Throws {@code CONFLICT} if the model is plainly wrong, or if the policy's decline rate can have
+   * no threshold for it yet, unless the request has {@code force}.
    */
   private void reviewModel(Request request, Supplier<Model> loadModel) {
     if (request.getFlag("force")) {
       return;
     }
+    Policy policy = api.services.state().getSchema().policies().getNewest().policy();
     QualityReport report;
+    Optional<String> unfittedFeature;
     try {
-      report = api.quality.compareWithServed(loadModel.get(), ModelReview.DECLINE_RATE);
+      Model model = loadModel.get();
+      report = api.quality.compareWithServed(model, ModelReview.DECLINE_RATE);
+      unfittedFeature =
+          policy != null && policy.hasDeclineRate()
+              ? Blocking.await(
+                  thresholds.describeUnfittedFeature(policy, model), Blocking.PAGE_TIMEOUT)
+              : Optional.empty();
     } catch (ServiceException failure) {
       throw new ServiceException(
           failure.getCode(),
           "cannot check the model on recent payments, which --force (force=true) skips: "
               + failure.getMessage());
+    }
+    if (unfittedFeature.isPresent()) {
+      throw new ServiceException(
+          ErrorCode.CONFLICT,
+          unfittedFeature.get()
+              + ". Repeat the command later; --force (force=true) serves it anyway");
     }
     List<String> objections = new ArrayList<>(ModelReview.listObjections(report.total()));
     if (!objections.isEmpty()) {
