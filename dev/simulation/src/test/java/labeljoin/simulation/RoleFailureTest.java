@@ -19,6 +19,7 @@ import labeljoin.workload.api.ScoreRequest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An exception on a loop of one role, on nodes that have every role. */
@@ -122,13 +123,11 @@ class RoleFailureTest {
   }
 
   /** No request is known to produce such an entry, so the test appends it to the log itself. */
-  @Test
-  void theJoinPassesAnEntryThatThrowsOnceItIsQuarantined() {
+  @ParameterizedTest
+  @ValueSource(ints = {LogEntries.LABEL, LogEntries.BATCH})
+  void theJoinPassesAnEntryThatThrowsOnceItIsQuarantined(int kind) {
     Node node = scenario.cluster.getNode("n1");
-    byte[] labelWithoutBody = LogEntries.createPadding(LogEntries.HEADER_BYTES);
-    labelWithoutBody[Integer.BYTES] = LogEntries.LABEL;
-    scenario.simulator.await(
-        node.scorer().log().appendLabels(labelWithoutBody, 0, Times.NONE), 2000);
+    appendEntryWithoutBody(kind);
     scenario.simulator.runForMillis(2000);
     long cut = node.state().get(StateKeys.NEWEST_CUT).number();
 
@@ -165,19 +164,33 @@ class RoleFailureTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "K36: the shuffle names no entry that it fails on",
-      withExceptions = AssertionError.class)
   void theStatusNamesAnEntryThatThrowsInTheShuffle() {
     Node node = scenario.cluster.getNode("n1");
-    byte[] batchWithoutBody = LogEntries.createPadding(LogEntries.HEADER_BYTES);
-    batchWithoutBody[Integer.BYTES] = LogEntries.BATCH;
-    scenario.simulator.await(
-        node.scorer().log().appendLabels(batchWithoutBody, 0, Times.NONE), 2000);
+    appendEntryWithoutBody(LogEntries.BATCH);
     scenario.simulator.runForMillis(10_000);
 
     assertThat(node.state().get(StateKeys.HEALTH).formatReasons())
         .anyMatch(reason -> reason.contains("cannot apply entry"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "K36: an erasure must never be skipped, and the trainer has no quarantine",
+      withExceptions = AssertionError.class)
+  void theJoinPassesAnErasureThatThrows() {
+    long cut = scenario.cluster.flush().number();
+    appendEntryWithoutBody(LogEntries.ERASURE);
+    scenario.simulator.runForMillis(10_000);
+
+    assertThat(scenario.cluster.getNode("n1").state().get(StateKeys.JOIN_PROGRESS).joinedCut())
+        .isGreaterThan(cut + 10);
+  }
+
+  private void appendEntryWithoutBody(int kind) {
+    byte[] entry = LogEntries.createPadding(LogEntries.HEADER_BYTES);
+    entry[Integer.BYTES] = (byte) kind;
+    scenario.simulator.await(
+        scenario.cluster.getNode("n1").scorer().log().appendLabels(entry, 0, Times.NONE), 2000);
   }
 
   private Quarantine quarantineEntry(EntryId entry) {

@@ -8,10 +8,15 @@ import labeljoin.core.format.PooledBytes;
 import labeljoin.core.record.BatchEntryReader;
 import labeljoin.core.record.LogEntries;
 import labeljoin.join.store.HashRange;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Splits log entries by the hash ranges of partitions, and each batch into its rows. A batch has
  * only a few rows for each open block, so its columns would gain nothing beyond here. Thread-safe.
+ *
+ * <p>A batch or a row that cannot be decoded is passed on as a {@link LogEntries#BATCH}. Its
+ * partition then fails on it, and names it for {@code join quarantine}.
  */
 public final class EntrySplitter {
   /**
@@ -21,6 +26,7 @@ public final class EntrySplitter {
    */
   public record Result(List<PooledBytes> entriesByRange, boolean hasAliasEntries) {}
 
+  private static final Logger LOGGER = LoggerFactory.getLogger(EntrySplitter.class);
   private static final int MAX_RETAINED_BYTES = 512 << 10;
 
   private final BatchEntryReader batch = new BatchEntryReader();
@@ -49,18 +55,41 @@ public final class EntrySplitter {
 
   private void addEntry(byte[] entries, int offset, List<HashRange> ranges) {
     int kind = LogEntries.getKind(entries, offset);
-    int rowCount =
-        kind == LogEntries.BATCH ? batch.openBatch(LogEntries.readBody(entries, offset)) : 0;
+    int rowCount = kind == LogEntries.BATCH ? openBatch(entries, offset) : 0;
     for (int index = 0; index < ranges.size() && kind != LogEntries.PADDING; index++) {
       ByteWriter output = outputs.get(index);
-      if (kind == LogEntries.BATCH) {
+      if (rowCount > 0) {
         for (long rows = selectRows(rowCount, ranges.get(index)); rows != 0; rows &= rows - 1) {
-          batch.writeEntry(Long.numberOfTrailingZeros(rows), output);
+          addRow(entries, offset, Long.numberOfTrailingZeros(rows), output);
         }
       } else if (kind == LogEntries.ERASURE
           || ranges.get(index).containsHash(LogEntries.getIdHash(entries, offset))) {
         output.writeBytes(entries, offset, LogEntries.getEntryLength(entries, offset));
       }
+    }
+  }
+
+  /** Returns the row count, or 0 if the batch cannot be decoded. */
+  private int openBatch(byte[] entries, int offset) {
+    try {
+      return batch.openBatch(LogEntries.readBody(entries, offset));
+    } catch (RuntimeException failure) {
+      LOGGER.error("cannot decode a batch entry", failure);
+      return 0;
+    }
+  }
+
+  /** A row fails by itself, so that no entry depends on the bounds of the ranges. */
+  private void addRow(byte[] entries, int offset, int row, ByteWriter output) {
+    int size = output.getSize();
+    try {
+      batch.writeEntry(row, output);
+    } catch (RuntimeException failure) {
+      LOGGER.error("cannot decode row {} of a batch entry", row, failure);
+      output.truncate(size);
+      LogEntries.copyEntry(output, entries, offset, batch.getIdHash(row));
+      // The failure may have left some columns unread.
+      openBatch(entries, offset);
     }
   }
 

@@ -3,7 +3,9 @@ package labeljoin.join.shuffle;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.SplittableRandom;
 import labeljoin.core.format.ByteReader;
@@ -81,6 +83,39 @@ class EntrySplitterTest {
       }
       assertThat(actual.get(index).toByteArray()).isNotEmpty().isEqualTo(expected.toByteArray());
     }
+  }
+
+  @Property(tries = 500, seed = "1")
+  void passesOnADamagedBatchWhateverTheRanges(@ForAll long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    PredictionRecord[] records = new PredictionRecord[random.nextInt(1, 20)];
+    for (int row = 0; row < records.length; row++) {
+      records[row] = new PredictionRecord(new FeatureType[0]);
+      records[row].setRequestId("id" + row);
+    }
+    ByteWriter writer = new ByteWriter(0);
+    new BatchEntryWriter(new IdHasher(1), writer).writeEntry(records, 0, records.length, 0);
+    int length = random.nextInt(LogEntries.HEADER_BYTES, writer.getSize());
+    writer.setInt(0, length - LogEntries.HEADER_BYTES);
+    byte[] damaged = Arrays.copyOf(writer.getArray(), length);
+    int slot = random.nextInt(1, HashRange.SLOT_COUNT);
+
+    byte[] all = splitEntries(damaged, HashRange.ALL);
+
+    assertThat(all).isNotEmpty();
+    List<String> halves = listEntries(splitEntries(damaged, new HashRange(0, slot)));
+    halves.addAll(listEntries(splitEntries(damaged, new HashRange(slot, HashRange.SLOT_COUNT))));
+    assertThat(halves).containsExactlyInAnyOrderElementsOf(listEntries(all));
+  }
+
+  private static List<String> listEntries(byte[] entries) {
+    List<String> encoded = new ArrayList<>();
+    for (int offset = 0; offset < entries.length; ) {
+      int endOffset = offset + LogEntries.getEntryLength(entries, offset);
+      encoded.add(HexFormat.of().formatHex(entries, offset, endOffset));
+      offset = endOffset;
+    }
+    return encoded;
   }
 
   @Test

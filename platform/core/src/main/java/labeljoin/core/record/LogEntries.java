@@ -86,6 +86,13 @@ public final class LogEntries {
     finishEntry(writer, offset);
   }
 
+  /** Appends the entry at {@code offset} of {@code entries}, with {@code idHash} as its id hash. */
+  public static void copyEntry(ByteWriter writer, byte[] entries, int offset, long idHash) {
+    int start = beginEntry(writer, getKind(entries, offset), idHash);
+    writer.writeBytes(entries, offset + HEADER_BYTES, ByteReader.getInt(entries, offset));
+    finishEntry(writer, start);
+  }
+
   /** Returns whether entries of {@code kind} go to the partition of an alias. */
   public static boolean isAliasKind(int kind) {
     return kind == ALIAS || kind == ALIASED_LABEL;

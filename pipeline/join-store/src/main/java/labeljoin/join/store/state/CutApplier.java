@@ -207,6 +207,8 @@ public final class CutApplier {
       }
     } catch (ReadPendingException started) {
       // entryReads has the reads.
+    } catch (RuntimeException failure) {
+      // applyEntries fails on this entry too, and names it.
     }
   }
 
@@ -250,6 +252,9 @@ public final class CutApplier {
           aliasResolver.applyLabel(
               LabelEvent.decode(LogEntries.readBody(entries, position)), idHash);
       case LogEntries.ERASURE -> applyErasure(RecordFields.copyId(entries, bodyOffset), idHash);
+      case LogEntries.BATCH ->
+          throw new CorruptDataException(
+              "the shuffle cannot decode this batch, and has logged why");
       default ->
           throw new IllegalArgumentException(
               "cut " + cut + " has an entry of unknown kind " + kind);
