@@ -13,4 +13,10 @@
 
 - **Tests.** `RestoredRetentionTest`, and `PartitionStorePropertyTest.everyQueryMatchesTheNaiveJoinWhileExpiryIsSuspended`.
 - **Cost.** A restore raises `config_version` by two. `ConfigChange.Retention` has one more component, which is written only after `upgrade finalize`.
-- **Limit.** A backup from before `upgrade finalize` keeps its protocol version, so only its predictions are kept, as after ops-5.
+
+## check5-1b: a backup from before `upgrade finalize`
+
+- **Cause.** The restored cluster kept the backup's protocol version, which has no suspension.
+- **Fix.** A restored cluster is a new one, so it starts at its first controller's highest version. The first two options above would have worked without that, at their costs.
+- **Tests.** `RestoredRetentionTest.labelsOfABackupFromBeforeTheUpgradeOutlastTheRetention`, which failed before, and `BackupRestoreTest.aBackupFromBeforeTheUpgradeStartsAtTheVersionOfANewCluster`.
+- **Cost.** That cluster cannot roll back, and a node of 0.4.0 stops with a message about the version. The backup is unchanged, so 0.4.0 can restore it.

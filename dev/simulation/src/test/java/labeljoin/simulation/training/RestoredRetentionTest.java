@@ -9,8 +9,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import labeljoin.control.admin.ProtocolRegistry;
 import labeljoin.control.source.SourceStorage;
 import labeljoin.core.config.Role;
+import labeljoin.core.format.Envelope;
 import labeljoin.learning.trainer.protocol.CheckpointPointer;
 import labeljoin.testkit.SimulatedMachine;
 import labeljoin.testkit.Simulator;
@@ -20,7 +22,6 @@ import labeljoin.workload.api.ScoreRequest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What expires between a restore and the first {@code sources resume}, and afterwards. */
 class RestoredRetentionTest {
@@ -41,9 +42,6 @@ class RestoredRetentionTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "check5-1b: release 0.4.0 must be able to apply the cuts, and knows no suspension",
-      withExceptions = AssertionError.class)
   void labelsOfABackupFromBeforeTheUpgradeOutlastTheRetention() {
     assertNothingExpiresUntilResume(TrainingFixture.createUnfinalized(1, 3, CONFIG_YAML), true);
   }
@@ -142,9 +140,12 @@ class RestoredRetentionTest {
 
   /** Restarts every node on the sources' metadata as a restore writes it. */
   private void restoreSources() {
+    int backupVersion = fixture.cluster.getNode("n1").state().getProtocolVersion();
     simulator.getMachines().forEach(SimulatedMachine::kill);
     simulator.runForMillis(1000);
     Map<String, byte[]> values = new TreeMap<>();
+    values.put("control.protocol-version", new Envelope("LJPV", 1).encode(backupVersion));
+    ProtocolRegistry.raiseRestoredVersion(values);
     SourceStorage.requireResend(values, simulator.getCluster().config());
     values.forEach(simulator.getMetadata()::putEntry);
     simulator.getMachines().forEach(machine -> fixture.cluster.start(machine.getId()));

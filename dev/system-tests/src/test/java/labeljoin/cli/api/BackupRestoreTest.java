@@ -25,6 +25,7 @@ import labeljoin.cli.CommandRunner;
 import labeljoin.cli.TestCluster;
 import labeljoin.cli.cluster.ClusterDirectory;
 import labeljoin.cli.cluster.LocalCluster;
+import labeljoin.core.cluster.ProtocolVersions;
 import labeljoin.core.format.Codec;
 import labeljoin.node.backup.BackupProtocol;
 import labeljoin.server.backup.BackupLocation;
@@ -193,6 +194,36 @@ class BackupRestoreTest {
       assertThat(api.send("/v1/example-changes?after_cut=" + lostCut, null).statusCode())
           .isEqualTo(410);
     }
+  }
+
+  @Test
+  void aBackupFromBeforeTheUpgradeStartsAtTheVersionOfANewCluster(@TempDir Path directory)
+      throws Exception {
+    String earlierRelease = "-Dlabeljoin.protocol.maxVersion=" + ProtocolVersions.RELEASE_0_4;
+    Path optionsFile = Files.writeString(directory.resolve("release.options"), earlierRelease);
+    try (TestCluster cluster = TestCluster.start(CONFIG, 3, "@" + optionsFile)) {
+      api = new ApiCaller(cluster.get());
+      api.score("kept", readClock(), Map.of());
+      backUp(cluster);
+
+      Files.writeString(optionsFile, "");
+      assertRestoredVersion(cluster, ProtocolVersions.SUPPORTED.max());
+      cluster.get().stop("n1");
+      Files.writeString(optionsFile, earlierRelease);
+      cluster.get().start("n1");
+      waitUntil("the earlier release exits", () -> cluster.get().findProcess("n1").isEmpty());
+      assertThat(cluster.get().getLogFile("n1")).content().contains("uses protocol version");
+
+      assertRestoredVersion(cluster, ProtocolVersions.RELEASE_0_4);
+    }
+  }
+
+  private void assertRestoredVersion(TestCluster cluster, int expectedVersion) throws Exception {
+    cluster.replaceByRestore("--from=" + backups);
+    api = new ApiCaller(cluster.get());
+    api.flush();
+    assertThat(api.get("/v1/status").get("protocol_version").asInt()).isEqualTo(expectedVersion);
+    assertThat(api.get("/v1/predictions/kept").get("records")).hasSize(1);
   }
 
   @Test

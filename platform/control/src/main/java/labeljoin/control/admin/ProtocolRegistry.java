@@ -54,6 +54,16 @@ public final class ProtocolRegistry {
             });
   }
 
+  /** Gives a backup's {@code metadata} the version of a new cluster, unless it has a later one. */
+  public static void raiseRestoredVersion(Map<String, byte[]> metadata) {
+    metadata.computeIfPresent(
+        KEY,
+        (_, stored) ->
+            ENVELOPE.encode(
+                Math.max(
+                    ENVELOPE.decode(stored, Integer.class), ProtocolVersions.SUPPORTED.max())));
+  }
+
   /** Raises the version to the highest that a member supports, and returns it. */
   CompletableFuture<Integer> finalizeUpgrade(CommandGuard guard) {
     List<String> nodeIds = listMemberIds();

@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import labeljoin.aggregates.placement.SlotMover;
+import labeljoin.control.admin.ProtocolRegistry;
 import labeljoin.control.admin.SchemaRegistry;
 import labeljoin.control.admin.TokenRegistry;
 import labeljoin.control.agent.StoredHistory;
@@ -141,6 +142,8 @@ public final class MetadataImport {
     Map<String, byte[]> values = new TreeMap<>(snapshot.metadata());
     CutStore.skipCuts(values, context, snapshot.cut(), nextCut);
     TrainingRestore.skipVersions(values, Math.toIntExact(highestVersion));
+    // An earlier version cannot suspend expiry until the sources are resumed.
+    ProtocolRegistry.raiseRestoredVersion(values);
     SourceStorage.requireResend(values, SchemaRegistry.decodeConfig(cluster.config(), values));
     JoinBackup.restorePartitions(values, snapshot.partitions(), cluster.initialNodes());
     LOG.info("restoring the metadata of cut {}; the next cut is {}", snapshot.cut(), nextCut);
