@@ -36,11 +36,12 @@ By ID. The sections after this one have the earlier releases' bugs.
 - [check5-3: a scorer of 0.4.0 ignored `--rejected-count`](0.4.1/check5-3-old-scorer-ignores-the-rejected-count.md)
 - [check5-4: `payments import` lost a dated label near the retention's limit](0.4.1/check5-4-import-loses-a-dated-label-near-the-retention.md)
 - [check6-1: a restore emptied the training sample by the backup's retention](0.4.1/check6-1-restore-empties-the-training-sample.md)
-- [check6-2: a backfilled payment expired unread while the join was down (partly open)](0.4.1/check6-2-backfill-expires-while-the-join-is-down.md)
 - [clients-1, clients-4, clients-5: a decline rate's threshold was fitted to part of a day](0.4.1/clients-1-threshold-fits-part-of-a-day.md)
 - [clients-2: `policy set --decline-rate` failed while the join was down](0.4.1/clients-2-decline-rate-needs-the-join.md)
 - [clients-3: `payments import` accepted an aggregate's key that was formatted as a number](0.4.1/clients-3-import-keeps-reformatted-key.md)
 - [core2-1: a snapshot hides a loss in two zones (fixed where any evidence survives)](0.4.1/core2-1-snapshot-hides-loss-in-two-zones.md)
+- [check6-2: a backfilled payment expired unread while the join was down](0.4.1/check6-2-backfill-expires-while-the-join-is-down.md)
+- [config-2: a longer retention kept expired records on the disks](0.4.1/config-2-longer-retention-keeps-expired-records.md)
 - [core2-2: with TLS, a machine whose clock was far off never rejoined](0.4.1/core2-2-tls-with-a-wrong-clock.md)
 - [core2-3: after a correction of the clocks, every aggregate was missing for hours](0.4.1/core2-3-clock-correction-disables-aggregates.md)
 - [core2-4: `clock confirm` made the next attempt of a recent payment late](0.4.1/core2-4-attempt-after-clock-confirm.md)

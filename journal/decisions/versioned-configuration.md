@@ -29,8 +29,7 @@ the initial one, and the threshold that it is compared with is translated, so a 
 
 A scorer that has missed a change must not answer 400. It needs [a controller's lease](state-lease.md) before it refuses an expired time, an unknown source or an unknown window.
 
-config-2 stays open after a second reading. Erasing by elapsed time instead of the expiry time is not enough: while that time stands still, a row within one `dedupe_window` before it must keep its id, or a retry would become a new prediction.
-So it needs a rewrite that drops only such a row's features, with a second mark in each file, and the same for attempts, cold objects and the trainer's checkpoints.
+A longer retention stops expiry, so the records that had expired are [erased at once](../bugs/0.4.1/config-2-longer-retention-keeps-expired-records.md).
 
 ## Windows
 

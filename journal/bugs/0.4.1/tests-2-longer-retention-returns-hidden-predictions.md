@@ -5,4 +5,4 @@
 - **Fix.** The first cut with a longer retention expires what was complete and past the earlier one. It does not after a restore, whose wait exists so that the retention can be set again.
 - **Rejected, by reasoning.** Expiring up to `getRetainedTime` in every cut is restore-1 again.
 - **Test.** `ExpiryPlannerTest.aLongerRetentionReturnsNothingThatOnlyAHoldHasKept`.
-- **Limit.** The controller remembers the earlier retention, so a failover between the change and its first cut can still return them.
+- **Limit.** That rule applies only before `upgrade finalize`, where a failover between the change and its first cut can still return them. [check6-2](check6-2-backfill-expires-while-the-join-is-down.md) replaces it.

@@ -21,7 +21,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A source that is silent for longer than the retention, which lasts 80 s of wall time. */
 class PostponedExpiryTest {
@@ -130,9 +129,6 @@ class PostponedExpiryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "check6-2: a longer retention expires all that reads may have hidden by the clock",
-      withExceptions = AssertionError.class)
   void aBackfilledPaymentOutlastsALongerRetentionWhileTheJoinIsDown() {
     assertBackfillIsReadableAfterAPause(
         Role.JOINER,

@@ -3,6 +3,7 @@ package labeljoin.simulation.training;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Preconditions;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import labeljoin.learning.serving.ModelFiles;
@@ -15,7 +16,6 @@ import labeljoin.workload.api.ScoreRequest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What is on the disks after {@code retention set}. */
 class RetentionChangeTest {
@@ -49,15 +49,18 @@ class RetentionChangeTest {
     assertThat(fixture.reader.getPrediction("live0").records()).hasSize(2);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "config-2: erasure follows the expiry time, which a longer retention stops",
-      withExceptions = AssertionError.class)
-  void anExpiredRecordLeavesEveryFileByTheDeadlineOfALongerRetention() {
-    startCluster("8d");
+  @ParameterizedTest
+  @ValueSource(strings = {"", "\ncold_storage: {url: 's3://bucket', hot_period: 5h}"})
+  void anExpiredRecordLeavesEveryFileByTheDeadlineOfALongerRetention(String coldStorageYaml) {
+    startCluster("8d" + coldStorageYaml);
     runUntil(fixture.simulator.getEventTime() + DAY);
     long eventTime = fixture.simulator.getEventTime() - 7 * DAY;
     sendPayments("old", eventTime, MARKER);
+    // Its second attempt is older than the expired records, and stays with its prediction.
+    scorePayment("live", eventTime + 3 * HOUR, "kept", 0);
+    fixture.reader.flush();
+    scorePayment("live", eventTime - HOUR / 2, "kept retry", 1);
+    fixture.reader.flush();
     while (!fixture.reader.getPrediction("old0").records().isEmpty()) {
       fixture.simulator.runForMillis(HOUR / SPEED);
     }
@@ -67,6 +70,32 @@ class RetentionChangeTest {
     runUntil(deadline);
 
     assertThat(fixture.listFilesContaining(MARKER)).isEmpty();
+    assertThat(fixture.reader.getPrediction("live").records())
+        .extracting(record -> record.request().features().get("card"))
+        .containsExactlyInAnyOrder("kept", "kept retry");
+    // Rule 3 still finds the expired prediction, so its retry gets no example.
+    scorePayment("old0", eventTime + 4 * HOUR, "retry", 2);
+    fixture.reader.flush();
+    assertThat(fixture.reader.getPrediction("old0").examples()).isEmpty();
+    // The bucket's objects are deleted by passes that are at least 10 s of wall time apart.
+    fixture.simulator.runForMillis(coldStorageYaml.isEmpty() ? 0 : 30_000);
+    assertThat(fixture.simulator.getBucket().getObjects().values())
+        .noneMatch(content -> new String(content, StandardCharsets.ISO_8859_1).contains(MARKER));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aChangeHasTheCompleteTimeOnlyAfterTheUpgrade(boolean isFinalized) {
+    fixture =
+        isFinalized
+            ? new TrainingFixture(3, 3)
+            : TrainingFixture.createUnfinalized(3, 3, SteadyTraffic.CONFIG_YAML);
+    fixture.reader.flush();
+
+    setRetention(30 * DAY);
+
+    var change = fixture.cluster.getNode("n1").state().getSchema().configChanges().getLast();
+    assertThat(change.retention().completeTime() != null).isEqualTo(isFinalized);
   }
 
   @Test
@@ -147,14 +176,16 @@ class RetentionChangeTest {
         .toList();
   }
 
+  private void scorePayment(String requestId, long eventTime, String card, int attempt) {
+    var request = new ScoreRequest(requestId, eventTime, "m", Map.of("card", card), attempt);
+    fixture.simulator.await(fixture.cluster.score("n1", request, TIMEOUT_MILLIS), TIMEOUT_MILLIS);
+  }
+
   /** The payments are labelled and retried, so they reach the trainer and the attempts' table. */
   private void sendPayments(String idPrefix, long eventTime, String card) {
     for (int index = 0; index < 8; index++) {
       for (int attempt = 0; attempt < 2; attempt++) {
-        var request =
-            new ScoreRequest(idPrefix + index, eventTime, "m", Map.of("card", card), attempt);
-        fixture.simulator.await(
-            fixture.cluster.score("n1", request, TIMEOUT_MILLIS), TIMEOUT_MILLIS);
+        scorePayment(idPrefix + index, eventTime, card, attempt);
       }
       var label = new Label(idPrefix + index, eventTime, Label.Value.FRAUD, 0);
       fixture.simulator.await(

@@ -129,7 +129,8 @@ final class NaiveJoin {
 
     summary = cut;
     deletionTime = isExpirySuspended ? deletionTime : cut.time();
-    expirableTimes.add(deletionTime - config.retentionMillis());
+    expirableTimes.add(
+        Math.max(deletionTime - config.retentionMillis(), config.getExpiryStopTime()));
     frontiersByCut.add(cut.frontiers());
     for (int window = 0; window < cut.frontiers().length; window++) {
       long previous = getFrontier(cut.number() - 1, window);

@@ -18,6 +18,7 @@ import labeljoin.core.config.ConfigParser;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.config.Times;
 import labeljoin.core.cut.CutSummary;
+import labeljoin.core.cut.Expiry;
 import labeljoin.core.join.AliasConflict;
 import labeljoin.core.join.Example;
 import labeljoin.core.join.JoinReader.ExampleQuery;
@@ -232,7 +233,8 @@ class PartitionStorePropertyTest {
       return ConfigChange.setRetention(
           random.nextInt(20, 80) * TICK,
           fixture.cut == 0 ? Times.NONE : fixture.time,
-          suspendsExpiry && fixture.cut > 0 && random.nextBoolean());
+          suspendsExpiry && fixture.cut > 0 && random.nextBoolean(),
+          Expiry.computeCompleteTime(config, fixture.frontiers));
     }
 
     private void advanceClock(int stallPercent) {

@@ -24,6 +24,7 @@ import labeljoin.core.config.AggregateParser;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.config.YamlField;
 import labeljoin.core.cut.CutSummary;
+import labeljoin.core.cut.Expiry;
 import labeljoin.core.format.Envelope;
 import labeljoin.core.record.Aggregate;
 import labeljoin.core.record.ConfigChange;
@@ -161,7 +162,19 @@ public final class SchemaRegistry {
         guard,
         _ ->
             ConfigChange.setRetention(
-                retentionMillis, cuts.getPlannedTime(), config.isExpirySuspended()));
+                retentionMillis,
+                cuts.getPlannedTime(),
+                config.isExpirySuspended(),
+                getCompleteTime(cuts)));
+  }
+
+  private @Nullable Long getCompleteTime(CutStore cuts) {
+    Expiry expiry = cuts.getNewestSummary().expiry();
+    if (expiry == null || term.getProtocolVersion() < ProtocolVersions.RELEASE_0_4_1) {
+      return null;
+    }
+    // After a restore, the longer retention is that of the source, which may have kept them all.
+    return config.isExpirySuspended() ? expiry.time() : expiry.completeTime();
   }
 
   /**
@@ -188,7 +201,8 @@ public final class SchemaRegistry {
   private CompletableFuture<?> setExpirySuspended(boolean suspended, CutStore cuts) {
     if (suspended != config.isExpirySuspended()) {
       appendChange(
-          ConfigChange.setRetention(config.retentionMillis(), cuts.getPlannedTime(), suspended));
+          ConfigChange.setRetention(
+              config.retentionMillis(), cuts.getPlannedTime(), suspended, null));
     }
     return commitSchema();
   }

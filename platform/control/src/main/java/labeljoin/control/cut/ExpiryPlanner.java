@@ -3,6 +3,7 @@ package labeljoin.control.cut;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.function.Supplier;
+import labeljoin.core.cluster.ProtocolVersions;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.config.Times;
 import labeljoin.core.cut.CutSummary;
@@ -89,9 +90,12 @@ final class ExpiryPlanner {
     while (!holds.isEmpty() && holds.getFirst().endTime < time) {
       holds.removeFirst();
     }
-    // Reads already hide what only a hold has kept, so a longer retention must not return it.
+    // Reads already hide what only a hold has kept, so a longer retention must not return it. From
+    // release 0.4.1 on, the configuration keeps that bound for the reads and the holds.
     long hiddenTime =
-        lastCoveredTime != Times.NONE && config.retentionMillis() > lastRetentionMillis
+        previous.protocolVersion() < ProtocolVersions.RELEASE_0_4_1
+                && lastCoveredTime != Times.NONE
+                && config.retentionMillis() > lastRetentionMillis
             ? previous.time() - lastRetentionMillis
             : Times.NONE;
     lastRetentionMillis = config.retentionMillis();

@@ -3,10 +3,12 @@ package labeljoin.control.cut;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Random;
+import labeljoin.core.cluster.ProtocolVersions;
 import labeljoin.core.config.ConfigParser;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.config.Times;
 import labeljoin.core.cut.CutSummary;
+import labeljoin.core.cut.SourceProgress;
 import labeljoin.core.record.ConfigChange;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,6 +25,7 @@ class ExpiryPlannerTest {
   private ExpiryPlanner planner = new ExpiryPlanner(() -> config);
   private long time = 100 * DAY;
   private long frontier = Times.NONE;
+  private int protocolVersion;
   private CutSummary cut = createCut(0);
 
   @Test
@@ -69,12 +72,17 @@ class ExpiryPlannerTest {
     assertThat(cut.expiry().time()).isEqualTo(frontier + 1);
   }
 
-  @Test
-  void aLongerRetentionKeepsThePredictionsWhoseExpiryWasPostponed() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLongerRetentionKeepsThePredictionsWhoseExpiryWasPostponed(boolean isFinalized) {
+    protocolVersion = isFinalized ? ProtocolVersions.RELEASE_0_4_1 : 0;
     frontier = time - 2 * RETENTION;
     runSeconds(20, true);
     long expiryTime = cut.expiry().time();
-    config = CONFIG.applyChange(ConfigChange.setRetention(5 * RETENTION, time));
+    config =
+        CONFIG.applyChange(
+            ConfigChange.setRetention(
+                5 * RETENTION, time, false, isFinalized ? cut.expiry().completeTime() : null));
     frontier = time - DAY;
     runSeconds(60, true);
     assertThat(cut.expiry().time()).isEqualTo(expiryTime);
@@ -95,6 +103,34 @@ class ExpiryPlannerTest {
     config = CONFIG.applyChange(ConfigChange.setRetention(5 * RETENTION, time));
     runSeconds(1, true);
 
+    assertThat(cut.expiry().time()).isEqualTo(hiddenTime);
+  }
+
+  /** No failover returns what reads have hidden, and no change expires what waits for the join. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+  void aLongerRetentionExpiresWhatTheEarlierOneHadPassedOnceThatIsJoined(int seed) {
+    Random random = new Random(seed);
+    protocolVersion = ProtocolVersions.RELEASE_0_4_1;
+    frontier = time - DAY;
+    runSeconds(20, true);
+    long liveTime = time - RETENTION;
+    time += 1000;
+    cut = createCut(cut.number() + 1).withExpiry(planner.planExpiry(cut, time, time, true));
+    runSeconds(random.nextInt(30), false);
+    long hiddenTime = time - RETENTION;
+
+    for (int factor = 2; factor <= 2 + random.nextInt(2); factor++) {
+      config =
+          config.applyChange(
+              ConfigChange.setRetention(
+                  factor * RETENTION, time, false, cut.expiry().completeTime()));
+      planner = random.nextBoolean() ? new ExpiryPlanner(() -> config) : planner;
+      runSeconds(1 + random.nextInt(30), false);
+      assertThat(cut.expiry().time()).isEqualTo(liveTime);
+      assertThat(config.getExpirableTime(time)).isEqualTo(hiddenTime);
+    }
+    runSeconds(20, true);
     assertThat(cut.expiry().time()).isEqualTo(hiddenTime);
   }
 
@@ -170,6 +206,15 @@ class ExpiryPlannerTest {
 
   private CutSummary createCut(long number) {
     return new CutSummary(
-        number, time, new long[] {time - DAY, frontier}, new double[2], new long[0]);
+        number,
+        time,
+        new long[] {time - DAY, frontier},
+        new double[2],
+        new long[0],
+        0,
+        SourceProgress.NONE,
+        null,
+        0,
+        protocolVersion);
   }
 }

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param sourcePrecedence the source indexes in ascending precedence
  * @param minRetainedTime earlier event times had left the retention of an earlier version
  * @param maxDeletionTime the time at which expiry is suspended, or {@link Long#MAX_VALUE}
+ * @param shorterRetentions those that a longer one has replaced
  */
 public record PipelineConfig(
     @Nullable Long clockOrigin,
@@ -43,7 +44,11 @@ public record PipelineConfig(
     int version,
     List<Integer> sourcePrecedence,
     long minRetainedTime,
-    long maxDeletionTime) {
+    long maxDeletionTime,
+    List<ShorterRetention> shorterRetentions) {
+  /** A replaced retention, which still applies to the predictions before {@code endTime}. */
+  public record ShorterRetention(long lengthMillis, long endTime) {}
+
   public static final int MAX_WINDOW_COUNT = 16;
   public static final int MAX_SOURCE_COUNT = 32;
   public static final int MAX_PARTITIONS_PER_SOURCE = 1024;
@@ -79,7 +84,8 @@ public record PipelineConfig(
         0,
         IntStream.range(0, labelSources.size()).boxed().toList(),
         Times.NONE,
-        Long.MAX_VALUE);
+        Long.MAX_VALUE,
+        List.of());
   }
 
   /** Creates version 0 without cold storage. */
@@ -136,7 +142,13 @@ public record PipelineConfig(
     }
     ConfigChange.Retention retention = change.retention();
     long nextMaxDeletionTime = maxDeletionTime;
+    List<ShorterRetention> nextShorterRetentions = new ArrayList<>(shorterRetentions);
     if (retention != null) {
+      if (retention.completeTime() != null && retention.lengthMillis() > retentionMillis) {
+        long endTime =
+            Math.min(getExpirableTime(retention.deletionTime()), retention.completeTime());
+        nextShorterRetentions.add(new ShorterRetention(retentionMillis, endTime));
+      }
       nextMaxDeletionTime =
           retention.suspended()
               ? Math.min(maxDeletionTime, retention.deletionTime())
@@ -157,7 +169,8 @@ public record PipelineConfig(
         version + 1,
         List.copyOf(precedence),
         retention == null ? minRetainedTime : getRetainedTime(retention.deletionTime()),
-        nextMaxDeletionTime);
+        nextMaxDeletionTime,
+        List.copyOf(nextShorterRetentions));
   }
 
   /** Returns this version with only the windows of version 0, which are in ascending length. */
@@ -177,7 +190,8 @@ public record PipelineConfig(
         version,
         sourcePrecedence,
         minRetainedTime,
-        maxDeletionTime);
+        maxDeletionTime,
+        shorterRetentions);
   }
 
   /** Returns the time from which ages count at {@code time}, for whatever they delete. */
@@ -207,7 +221,26 @@ public record PipelineConfig(
    * #getRetainedTime}, a longer retention lowers it, and so keeps those whose expiry was postponed.
    */
   public long getExpirableTime(long time) {
-    return time == Times.NONE ? Times.NONE : limitDeletionTime(time) - retentionMillis;
+    if (time == Times.NONE) {
+      return Times.NONE;
+    }
+    long deletionTime = limitDeletionTime(time);
+    long expirableTime = deletionTime - retentionMillis;
+    for (ShorterRetention shorter : shorterRetentions) {
+      expirableTime =
+          Math.max(expirableTime, Math.min(shorter.endTime, deletionTime - shorter.lengthMillis));
+    }
+    return expirableTime;
+  }
+
+  /**
+   * Returns the event time at which expiry has last stopped for a longer retention, or {@link
+   * Times#NONE}. The erasure of earlier records must not wait for expiry to advance.
+   */
+  public long getExpiryStopTime() {
+    return shorterRetentions.stream()
+        .mapToLong(ShorterRetention::endTime)
+        .reduce(Times.NONE, Math::max);
   }
 
   /** Returns the index of the source {@code name}, or -1. */

@@ -22,11 +22,15 @@ public record ConfigChange(
    * @param deletionTime that of the last cut with the previous retention
    * @param suspended whether deletion stays at {@code deletionTime}, or at that of the suspension
    *     in progress, until a later change; set only from {@code ProtocolVersions.RELEASE_0_4_1} on
+   * @param completeTime earlier predictions that are past
+   *     the previous retention expire even if the new one is longer; null before {@code
+   *     ProtocolVersions.RELEASE_0_4_1}
    */
   public record Retention(
       long lengthMillis,
       long deletionTime,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean suspended) {}
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean suspended,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long completeTime) {}
 
   public static ConfigChange addSource(LabelSource source, @Nullable String before) {
     return new ConfigChange(new NewSource(source, before), null, null);
@@ -37,10 +41,12 @@ public record ConfigChange(
   }
 
   public static ConfigChange setRetention(long lengthMillis, long deletionTime) {
-    return setRetention(lengthMillis, deletionTime, /* suspended= */ false);
+    return setRetention(lengthMillis, deletionTime, /* suspended= */ false, null);
   }
 
-  public static ConfigChange setRetention(long lengthMillis, long deletionTime, boolean suspended) {
-    return new ConfigChange(null, null, new Retention(lengthMillis, deletionTime, suspended));
+  public static ConfigChange setRetention(
+      long lengthMillis, long deletionTime, boolean suspended, @Nullable Long completeTime) {
+    return new ConfigChange(
+        null, null, new Retention(lengthMillis, deletionTime, suspended, completeTime));
   }
 }

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Rewrites a file whose rows expire at very different times, such as imported history. Each expired
- * record is replaced by one that has only its event time, so that every row id stays valid.
+ * record is replaced by one that has only its event time, so that every row id stays valid. One
+ * that a later attempt must still find keeps its request id too.
  */
 final class BlockFileErasure implements Merge<BlockFile> {
   private static final String ERASED_ID = "-";
@@ -18,6 +19,7 @@ final class BlockFileErasure implements Merge<BlockFile> {
   private final BlockFile input;
   private final BlockFile output;
   private final long threshold;
+  private final long keyThreshold;
   private final IdHasher hasher;
   private final BiConsumer<OpenBlock, BlockFile> blockWriter;
   private final SealedBlock.Buffers buffers = new SealedBlock.Buffers();
@@ -26,16 +28,21 @@ final class BlockFileErasure implements Merge<BlockFile> {
   private long oldestTime = Long.MAX_VALUE;
   private int blockIndex;
 
-  /** Erases the records whose event time is before {@code threshold}. */
+  /**
+   * Erases the records whose event time is before {@code threshold}, which must be at least {@code
+   * keyThreshold}. Those from {@code keyThreshold} on keep their request ids.
+   */
   BlockFileErasure(
       BlockFile input,
       BlockFile output,
       long threshold,
+      long keyThreshold,
       IdHasher hasher,
       BiConsumer<OpenBlock, BlockFile> blockWriter) {
     this.input = input;
     this.output = output;
     this.threshold = threshold;
+    this.keyThreshold = keyThreshold;
     this.hasher = hasher;
     this.blockWriter = blockWriter;
     erased.setRequestId(ERASED_ID);
@@ -67,9 +74,11 @@ final class BlockFileErasure implements Merge<BlockFile> {
     for (int row = 0; row < info.rowCount(); row++) {
       long eventTime = source.getEventTime(row);
       byte[] record;
-      if (eventTime < threshold) {
+      if (eventTime < keyThreshold) {
         erased.eventTime = eventTime;
         record = erased.encode();
+      } else if (eventTime < threshold) {
+        record = RecordFields.createKeyRecord(source.readRecord(row));
       } else {
         oldestTime = Math.min(oldestTime, eventTime);
         record = source.readRecord(row);

@@ -62,7 +62,7 @@ public final class BlockStore {
   /** Keeps its parsed header for the next look-up: the rows of a retried batch share a block. */
   private @Nullable SealedBlock lastFoundBlock;
 
-  private Predicate<BlockFile> isErasureDue = _ -> false;
+  private Predicate<BlockFile> mustBeLocal = _ -> false;
   private long droppedTime;
   private long droppedCut;
 
@@ -214,7 +214,7 @@ public final class BlockStore {
 
   /** Does one step of moving a file to or from the bucket; returns false if there is none now. */
   public boolean advanceTransfer(long appliedCut) {
-    return tiering != null && tiering.advanceTransfer(appliedCut, isErasureDue);
+    return tiering != null && tiering.advanceTransfer(appliedCut, mustBeLocal);
   }
 
   private @Nullable BlockFile findFile(long id) {
@@ -317,28 +317,50 @@ public final class BlockStore {
     droppedTime = Math.max(droppedTime, horizon);
   }
 
-  /** Like {@link #expireFiles}, for the files that also hold later rows. */
-  public void eraseRecords(long time, long cut) {
-    isErasureDue =
+  /**
+   * Like {@link #expireFiles}, for the files that also hold later rows.
+   *
+   * @param stopTime earlier records have expired, and are erased without a delay, apart from the
+   *     request ids of those from {@code time} on
+   */
+  public void eraseRecords(long time, long stopTime, long cut) {
+    Predicate<BlockFile> isErasureDue =
         file -> {
           Extent extent = file.getSummary().extent();
           long delayMillis =
               BlockTiering.isExpiringWhole(file, options)
                   ? options.getErasureDelayMillis()
                   : options.getRewriteDelayMillis();
-          return extent.maxCut() <= cut && file.getOldestRecordTime(extent) < time - delayMillis;
+          return extent.maxCut() <= cut
+              && file.getOldestRecordTime(extent) < Math.max(stopTime, time - delayMillis);
         };
+    mustBeLocal = isErasureDue.or(file -> time < stopTime && spansTime(file, stopTime));
+    long threshold = Math.max(time, stopTime);
     replacedUploads.removeIf(
-        upload -> upload.oldestRecordTime < time - options.getRewriteDelayMillis());
+        upload ->
+            upload.oldestRecordTime < Math.max(stopTime, time - options.getRewriteDelayMillis()));
     // A cold file is downloaded first.
     files.rewriteRun(
         file -> !file.isCold() && isErasureDue.test(file),
         file -> {
-          droppedTime = Math.max(droppedTime, time - 1);
+          droppedTime = Math.max(droppedTime, threshold - 1);
           droppedCut = Math.max(droppedCut, file.getSummary().extent().maxCut());
           return new BlockFileErasure(
-              file, createFile(), time, options.hasher(), appender::writeBlock);
+              file, createFile(), threshold, time, options.hasher(), appender::writeBlock);
         });
+  }
+
+  /**
+   * Returns whether a cold file has rows on both sides of {@code time}. {@link #eraseRecords}
+   * downloads those that span its {@code stopTime}.
+   */
+  public boolean hasColdFileSpanning(long time) {
+    return files.getRuns().stream().anyMatch(file -> file.isCold() && spansTime(file, time));
+  }
+
+  private static boolean spansTime(BlockFile file, long time) {
+    Extent extent = file.getSummary().extent();
+    return extent.minTime() < time && extent.maxTime() >= time;
   }
 
   /** Marks for {@link #purgeFile} each file that may have a row of {@code eraser}. */

@@ -19,10 +19,10 @@ import org.jspecify.annotations.Nullable;
  * checkpoint lists it.
  *
  * <p>Only a file whose rows expire within the erasure delay of each other is uploaded. So only an
- * erasure rewrites an object while it has live rows, which a copy of the data directories may need.
- * Any other object, as release 0.3.0 wrote them, is replaced at once, so that later copies name
- * none. An earlier copy does name it, so it stays in the bucket until the erasure of its first row
- * is due.
+ * erasure or a longer retention rewrites an object while it has live rows, which a copy of the data
+ * directories may need. Any other object, as release 0.3.0 wrote them, is replaced at once, so that
+ * later copies name none. An earlier copy does name it, so it stays in the bucket until the erasure
+ * of its first row is due.
  */
 final class BlockTiering {
   private static final long MAX_PART_BYTES = 8 << 20;
@@ -84,13 +84,13 @@ final class BlockTiering {
   }
 
   /** Does the next step that need not wait; returns whether there was one. */
-  boolean advanceTransfer(long appliedCut, Predicate<BlockFile> isErasureDue) {
+  boolean advanceTransfer(long appliedCut, Predicate<BlockFile> mustBeLocal) {
     if (appliedCut < resumeCut || (part != null && !part.isDone())) {
       return false;
     }
     Transfer current = transfer;
     if (current == null) {
-      transfer = chooseTransfer(appliedCut, isErasureDue);
+      transfer = chooseTransfer(appliedCut, mustBeLocal);
       resumeCut = transfer == null ? appliedCut + 1 : appliedCut;
       return transfer != null;
     }
@@ -155,14 +155,17 @@ final class BlockTiering {
     files.invalidateSelection();
   }
 
-  private @Nullable Transfer chooseTransfer(long appliedCut, Predicate<BlockFile> isErasureDue) {
+  private @Nullable Transfer chooseTransfer(long appliedCut, Predicate<BlockFile> mustBeLocal) {
     for (BlockFile file : files.getRuns()) {
       if (file.isCold()) {
-        if (!isExpiringWhole(file, options) || reader.hasLostPart(file) || files.isMarked(file)) {
+        if (!isExpiringWhole(file, options)
+            || reader.hasLostPart(file)
+            || files.isMarked(file)
+            || mustBeLocal.test(file)) {
           return new Download(file, createLocalFile(), reader);
         }
       } else if (isUploadDue(file)
-          && !isErasureDue.test(file)
+          && !mustBeLocal.test(file)
           && files.isReplaceable(file)
           && !files.isMarked(file)) {
         if (isExpiringWhole(file, options)) {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import labeljoin.core.config.Times;
 import labeljoin.join.store.ReadPendingException;
 import labeljoin.join.store.block.Block;
 import labeljoin.join.store.block.BlockInfo;
@@ -48,6 +49,28 @@ final class RowFinder {
   List<Row> findRowKeys(long idHash, byte[] requestId, long fromTime) {
     LongArrayList candidates = findCandidates(idHash, fromTime, Long.MAX_VALUE);
     return confirmRows(candidates, idHash, requestId, fromTime, Long.MAX_VALUE, false);
+  }
+
+  /**
+   * Returns false only if the id has no row in the inclusive range of times. It reads no cold
+   * block.
+   */
+  boolean mayHaveRow(long idHash, long fromTime, long toTime) {
+    for (long rowId : findCandidates(idHash, fromTime, toTime)) {
+      BlockInfo cold = blocks.findColdInfo(RowIds.getBlockId(rowId));
+      if (cold != null) {
+        if (cold.extent().maxTime() >= fromTime && cold.extent().minTime() <= toTime) {
+          return true;
+        }
+        continue;
+      }
+      Block block = blocks.findRowKeys(rowId, reads);
+      long eventTime = block == null ? Times.NONE : block.getEventTime(RowIds.getRowIndex(rowId));
+      if (eventTime >= fromTime && eventTime <= toTime) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns how many candidates have been read. */

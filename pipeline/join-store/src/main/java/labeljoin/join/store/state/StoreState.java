@@ -388,15 +388,15 @@ public final class StoreState {
     long expiryTime = expiry.getTimeAfter(Math.min(retainedCut, baseCut));
     long neededFromTime = expiryTime - options.config().dedupeWindowMillis();
     blocks.expireFiles(neededFromTime, Math.min(retainedCut, baseCut));
-    blocks.eraseRecords(neededFromTime, Math.min(retainedCut, baseCut));
+    long configuredStopTime = options.config().getExpiryStopTime();
+    long stopTime = configuredStopTime <= expiryTime ? configuredStopTime : Times.NONE;
+    blocks.eraseRecords(neededFromTime, stopTime, Math.min(retainedCut, baseCut));
     droppedDeltaTime = Math.max(droppedDeltaTime, deltas.expireRows(neededFromTime));
     droppedDeltaTime =
         Math.max(droppedDeltaTime, attempts.table.getRuns().expireRuns(neededFromTime));
-    attempts.table.eraseValues(
-        neededFromTime,
-        options.getRewriteDelayMillis(),
-        record -> RecordFields.getEventTime(record.getArray(), 0),
-        () -> droppedDeltaTime = Math.max(droppedDeltaTime, expiryTime - 1));
+    eraseAttempts(
+        expiryTime,
+        neededFromTime < stopTime && blocks.hasColdFileSpanning(stopTime) ? Times.NONE : stopTime);
     droppedDeltaTime =
         Math.max(droppedDeltaTime, erasures.rows.getRuns().expireRuns(neededFromTime));
     if (purge == null
@@ -407,6 +407,30 @@ public final class StoreState {
     long lastExpiredCut = cuts.findFirstCutByClock(expiryTime) - 1;
     cuts.expireCuts(lastExpiredCut, changelog.table.getRuns().expireRuns(lastExpiredCut));
     expiry.table.getRuns().expireRuns(cuts.getFirstCut());
+  }
+
+  /** Records before {@code stopTime} are erased without a delay, unless their row is later. */
+  private void eraseAttempts(long expiryTime, long stopTime) {
+    long dedupeWindowMillis = options.config().dedupeWindowMillis();
+    long neededFromTime = expiryTime - dedupeWindowMillis;
+    long delayMillis = options.getRewriteDelayMillis();
+    attempts.table.eraseValues(
+        Math.max(stopTime, neededFromTime),
+        Math.max(stopTime, neededFromTime - delayMillis),
+        delayMillis / 2,
+        record -> {
+          byte[] array = record.getArray();
+          long time = RecordFields.getEventTime(array, 0);
+          if (time < neededFromTime || time >= stopTime) {
+            return time;
+          }
+          long idHash = options.hasher().hash(array, 1, RecordFields.getIdLength(array, 0));
+          return options.range().containsHash(idHash)
+                  && finder.mayHaveRow(idHash, stopTime, time + dedupeWindowMillis)
+              ? stopTime
+              : time;
+        },
+        () -> droppedDeltaTime = Math.max(droppedDeltaTime, expiryTime - 1));
   }
 
   private static StoreDirectory createDirectory(StoreOptions options) {

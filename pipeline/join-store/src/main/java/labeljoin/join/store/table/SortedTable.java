@@ -179,19 +179,23 @@ public final class SortedTable {
   }
 
   /**
-   * Removes the values whose {@code getTime} is before {@code threshold}, from a run that has had
-   * one for {@code delayMillis}. A run of unknown age is rewritten too, so only {@code onErased}
-   * shows that a value is gone.
+   * Removes the values whose {@code getTime} is before {@code threshold}, from a run that has one
+   * before {@code dueTime}, or from the buffer after {@code flushDelayMillis}. A run of unknown age
+   * is rewritten too, so only {@code onErased} shows that a value is gone.
    */
   public void eraseValues(
-      long threshold, long delayMillis, ToLongFunction<ByteWriter> getTime, Runnable onErased) {
-    if (!buffer.isEmpty() && lastFlushTime < directory.getTime() - delayMillis / 2) {
+      long threshold,
+      long dueTime,
+      long flushDelayMillis,
+      ToLongFunction<ByteWriter> getTime,
+      Runnable onErased) {
+    if (!buffer.isEmpty() && lastFlushTime < directory.getTime() - flushDelayMillis) {
       flushBuffer();
     }
     runs.rewriteRun(
         run ->
             Objects.requireNonNullElse(run.getHeader().oldestRecordTime(), Long.MIN_VALUE)
-                < threshold - delayMillis,
+                < dueTime,
         run -> {
           LongSummaryStatistics keptTimes = new LongSummaryStatistics();
           Compactor eraser =

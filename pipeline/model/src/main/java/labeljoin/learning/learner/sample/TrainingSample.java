@@ -122,6 +122,7 @@ public final class TrainingSample {
     rows.removeRowsBefore(
         Math.max(config.limitDeletionTime(time) - getMaxAgeMillis() + overhangMillis, expiryTime)
             - overhangMillis);
+    rows.removeRowsBefore(Math.min(expiryTime, config.getExpiryStopTime()));
   }
 
   /** Returns the retention, unless that would leave few rows with the longest window's example. */

@@ -198,7 +198,9 @@ final class RoundLedger {
                 config.trainingIntervalMillis(), retentionMillis / 64, retentionMillis / 32);
     boolean precedesErasure =
         base.cut() < Objects.requireNonNullElse(term.get(StateKeys.ERASURE_CUT), 0L);
+    boolean mayHaveExpiredRecord =
+        base.round() > 0 && base.firstEventTime() < config.getExpiryStopTime();
     return (base.round() > 0 && base.getFirstExpiryTime(retentionMillis) + graceMillis < expiryTime)
-        || (precedesErasure && getTime(base) + graceMillis < expiryTime);
+        || ((precedesErasure || mayHaveExpiredRecord) && getTime(base) + graceMillis < expiryTime);
   }
 }
