@@ -7,7 +7,7 @@ so each section links the present design. [Known issues](../../README.md#known-i
 
 By ID. The sections after this one have the earlier releases' bugs.
 
-- [access-1, access-2: payments that were declared lost stayed in the aggregates (partly open)](0.4.1/access-1-lost-payments-stay-in-aggregates.md)
+- [access-1, access-2: payments that were declared lost stayed in the aggregates](0.4.1/access-1-lost-payments-stay-in-aggregates.md)
 - [access-3: a call in progress outlived its token](0.4.1/access-3-revoked-token-publishes-model.md)
 - [access-4: a long `training.interval` kept erased records past the deadline](0.4.1/access-4-long-interval-keeps-checkpoints.md)
 - [access-5: one waiting erasure blocked all later ones](0.4.1/access-5-waiting-erasure-blocks-later-ones.md)

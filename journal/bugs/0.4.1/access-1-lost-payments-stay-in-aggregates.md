@@ -1,4 +1,4 @@
-# access-1, access-2: payments that were declared lost stayed in the aggregates (partly open)
+# access-1, access-2: payments that were declared lost stayed in the aggregates
 
 - **Found by** a model that tested 0.4.0. After `declare-data-lost`, `erase` succeeded and a merchant's sum still had the payments. A refilled copy lacked them, so the value depended on the scorer.
 - **Cause.** The declaration removes rows from the join without a cut that says which. An erasure reaches the aggregates and the trainer only through a row that the join has.
@@ -7,7 +7,17 @@
 - **Tests.** Three cases of `AggregateHistoryLossTest`.
 - **Cost.** A rebuild after each such declaration, with room for a second set of copies. The old values serve meanwhile. One more metadata key, which release 0.4.0 ignores.
 
-## Left: access-1b
+## access-1b: the trainer's samples
 
-The trainer's samples keep the lost payments until they expire, so its checkpoints do too, also after `erase`. A round would have to name the lost hash ranges and times, for every replay to drop the same rows.
-Dropping every row from before the declaration would instead cost the model all of its history for one lost object. `ErasureTest.anErasedCardThatWasDeclaredLostLeavesTheCheckpoints` is expected to fail.
+- **Symptom.** The samples kept the lost payments until they expired, so the trainer's checkpoints did too, also after `erase`.
+- **Fix.** The join commits each loss as a range of id hashes and event times: a whole partition, or the extent of a cold object's file. The next round names the new ranges, so every replay drops the same rows.
+- **Rejected, by reasoning.** Dropping every earlier row would cost the model all of its history for one lost object. Looking up each sampled row is exact, but no replay gets the same answers. Passing erasures to the trainer by id misses `erase --feature`.
+- **Tests.** `ErasureTest.anErasedCardThatWasDeclaredLostLeavesTheCheckpoints`, which failed before, `aLostObjectTakesOnlyThePaymentsOfItsTimeFromTheSamples` and `lostRangesArePublishedOnlyAfterTheUpgrade`.
+- **Cost.** The model is trained without the lost payments, and without the intact ones of the same file's times. One more metadata key, and a component of a round, of a checkpoint and of a joiner's reply. A declaration before `upgrade finalize` writes none, and leaves the samples as they are.
+
+## A lost partition hid the other partitions' erasures
+
+- **Found by** a model's review of the design.
+- **Cause.** An emptied partition failed the round that spans the loss, which the trainer then skipped for all partitions. An erasure is reported in only one round.
+- **Fix.** An emptied store gives training the changes from its first cut on.
+- **Test.** `ErasureTest.aLostPartitionHidesNoErasureOfAnIntactOneFromTraining`, which fails without it.

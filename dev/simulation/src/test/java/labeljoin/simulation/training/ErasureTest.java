@@ -5,11 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.base.Preconditions;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
+import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.config.Role;
 import labeljoin.core.format.ByteReader;
 import labeljoin.core.join.ExampleColumns;
@@ -19,6 +24,7 @@ import labeljoin.core.join.Shard;
 import labeljoin.core.record.IdHasher;
 import labeljoin.core.record.LabelEvent;
 import labeljoin.core.runtime.Endpoint;
+import labeljoin.join.store.HashRange;
 import labeljoin.learning.trainer.ModelAdmin;
 import labeljoin.node.api.ReadService;
 import labeljoin.node.erasure.ErasureProtocol;
@@ -31,6 +37,8 @@ import labeljoin.workload.api.LabelBatch;
 import labeljoin.workload.api.ModelManifest;
 import labeljoin.workload.api.ScoreRequest;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An expired or erased record is in no file of any node an eighth of the retention later. */
@@ -197,23 +205,124 @@ class ErasureTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "access-1b: no round tells the trainer's samples which payments are lost",
-      withExceptions = AssertionError.class)
   void anErasedCardThatWasDeclaredLostLeavesTheCheckpoints() {
     assertThat(listFilesAtErasureDeadline("1h", this::loseJoinPartitions)).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lostRangesArePublishedOnlyAfterTheUpgrade(boolean isFinalized) {
+    fixture =
+        isFinalized
+            ? new TrainingFixture(3, 3, CONFIG_YAML)
+            : TrainingFixture.createUnfinalized(3, 3, CONFIG_YAML);
+    fixture.simulator.runForMillis(15_000);
+    loseJoinPartitions();
+
+    fixture.getNodeIds(Role.COORDINATOR).forEach(fixture.cluster::start);
+    fixture.waitForVersions(1, TrainingFixture.TIMEOUT_MILLIS);
+
+    assertThat(fixture.cluster.getNode("n1").state().get(StateKeys.LOST_RANGES) != null)
+        .isEqualTo(isFinalized);
+  }
+
+  /** The erasure is in the same round as the loss, which has only the other card. */
+  @Test
+  void aLostPartitionHidesNoErasureOfAnIntactOneFromTraining() {
+    fixture = new TrainingFixture(3, 3, CONFIG_YAML.replace("retention: 16d", "retention: 800d"));
+    IdHasher hasher = new IdHasher(fixture.simulator.getCluster().idHashKey());
+    Map<Boolean, List<String>> idsByLoss =
+        IntStream.range(0, 400)
+            .mapToObj(index -> "pay" + index)
+            .collect(Collectors.partitioningBy(id -> HashRange.getSlot(hasher.hash(id)) < 1000));
+    List<String> intactIds =
+        idsByLoss.get(false).stream().filter(id -> hasher.hash(id) < 0).toList();
+    scoreFraud(idsByLoss.get(true).getFirst(), "CardOfAnother/Xw");
+    scoreFraud(intactIds.get(0), MARKER);
+    scoreFraud(intactIds.get(1), "KeptCard/Vu");
+    fixture.waitForVersions(4, TrainingFixture.TIMEOUT_MILLIS);
+    fixture.runAdminCommand(ModelAdmin::pause);
+    waitForJob(startErasure());
+    fixture.simulator.runForMillis(15_000);
+
+    loseJoinFiles("join/0-");
+    fixture.runAdminCommand(ModelAdmin::resume);
+    fixture.simulator.runForMillis(40_000);
+
+    assertThat(findMarkers(MARKER, "CardOfAnother/Xw", "KeptCard/Vu"))
+        .containsExactly("KeptCard/Vu");
+  }
+
+  @Test
+  void aLostObjectTakesOnlyThePaymentsOfItsTimeFromTheSamples() {
+    fixture =
+        new TrainingFixture(
+            3, 3, CONFIG_YAML + "cold_storage: {url: 's3://bucket', hot_period: 5h}");
+    scoreFraud("pay", MARKER);
+    fixture.simulator.runForMillis(2 * DAY / SPEED);
+    // The reused id is in the same partition.
+    scoreFraud("pay", "KeptCard/Vu");
+    fixture.simulator.runForMillis(DAY / SPEED);
+    Preconditions.checkState(findMarkers(MARKER).size() == 1, "no checkpoint contains the card");
+    SimulatedBucket bucket = fixture.simulator.getBucket();
+    new TreeMap<>(bucket.getObjects())
+        .forEach(
+            (key, content) -> {
+              if (new String(content, StandardCharsets.ISO_8859_1).contains(MARKER)) {
+                bucket.replaceObject(key, null);
+              }
+            });
+    fixture.getNodeIds(Role.JOINER).forEach(fixture.cluster::start);
+    fixture.simulator.runForMillis(10_000);
+    startErasure();
+    declareDataLost();
+
+    fixture.simulator.runForMillis(DAY / SPEED);
+
+    assertThat(findMarkers(MARKER, "KeptCard/Vu")).containsExactly("KeptCard/Vu");
+  }
+
+  /** Returns those of {@code markers} that the trainer's newest checkpoint contains. */
+  private List<String> findMarkers(String... markers) {
+    byte[] content =
+        fixture.simulator.getMachine("n1").getDisk().takeSnapshot().entrySet().stream()
+            .filter(file -> file.getKey().contains("trainer-"))
+            .max(Comparator.comparing(file -> file.getKey().split("checkpoints_", 2)[1]))
+            .orElseThrow()
+            .getValue();
+    return Stream.of(markers)
+        .filter(new String(content, StandardCharsets.ISO_8859_1)::contains)
+        .toList();
+  }
+
+  private void scoreFraud(String requestId, String card) {
+    long eventTime = fixture.simulator.getEventTime();
+    score(requestId, eventTime, card, 0);
+    var label = new Label(requestId, eventTime, Label.Value.FRAUD, 0);
+    fixture.simulator.await(
+        fixture.cluster.sendLabels(
+            "n1", new LabelBatch("customer", 1, List.of(label), null), TIMEOUT_MILLIS),
+        TIMEOUT_MILLIS);
+  }
+
   private void loseJoinPartitions() {
+    loseJoinFiles("join/");
+  }
+
+  private void loseJoinFiles(String pathPrefix) {
     for (SimulatedMachine machine : fixture.simulator.getMachines()) {
       machine.kill();
-      machine.getDisk().wipe("join/");
+      machine.getDisk().wipe(pathPrefix);
     }
     fixture.getNodeIds(Role.JOINER).forEach(fixture.cluster::start);
+    declareDataLost();
+  }
+
+  private void declareDataLost() {
     fixture.simulator.runForMillis(10_000);
     List<String> losses =
         fixture.cluster.callUntilAvailable(scorer -> scorer.admin().declareDataLost());
-    Preconditions.checkState(!losses.isEmpty(), "no partition was declared lost");
+    Preconditions.checkState(!losses.isEmpty(), "nothing was declared lost");
   }
 
   @Test

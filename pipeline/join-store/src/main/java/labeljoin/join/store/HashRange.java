@@ -1,5 +1,7 @@
 package labeljoin.join.store;
 
+import labeljoin.core.join.LostRange;
+
 /**
  * The id hashes whose slot is in {@code [startSlot, endSlot)}. A hash's slot is its high 16 bits.
  */
@@ -28,6 +30,15 @@ public record HashRange(int startSlot, int endSlot) {
 
   public boolean containsHash(long idHash) {
     return containsSlot(getSlot(idHash));
+  }
+
+  /** Returns this range's predictions within the inclusive range of event times. */
+  public LostRange toLostRange(long minEventTime, long maxEventTime) {
+    return new LostRange(
+        (long) startSlot << SLOT_SHIFT,
+        ((long) endSlot << SLOT_SHIFT) - 1,
+        minEventTime,
+        maxEventTime);
   }
 
   public int countCommonSlots(HashRange other) {

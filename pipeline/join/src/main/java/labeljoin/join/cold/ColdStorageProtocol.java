@@ -1,9 +1,11 @@
 package labeljoin.join.cold;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import labeljoin.core.config.ColdStorage;
+import labeljoin.core.join.LostRange;
 import labeljoin.core.runtime.Endpoint;
 import labeljoin.join.partition.PartitionRecord;
 import labeljoin.join.partition.UploadOrigin;
@@ -49,8 +51,19 @@ public final class ColdStorageProtocol {
           LostObjects.class,
           Endpoint.TrafficClass.CONTROL);
 
-  /** The keys by each partition's start slot. */
-  public record LostObjects(Map<Integer, List<String>> keysByStartSlot) {}
+  /**
+   * The keys by each partition's start slot.
+   *
+   * @param rangesByKey the predictions of the object's file, if an open store has that; empty
+   *     before {@code ProtocolVersions.RELEASE_0_4_1}
+   */
+  public record LostObjects(
+      Map<Integer, List<String>> keysByStartSlot,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, LostRange> rangesByKey) {
+    public LostObjects {
+      rangesByKey = Objects.requireNonNullElse(rangesByKey, Map.of());
+    }
+  }
 
   /**
    * The settings, and the size of one copy of the committed checkpoints. A file that the halves of

@@ -1,6 +1,7 @@
 package labeljoin.join.coordinator;
 
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -10,6 +11,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.ControllerTerm;
+import labeljoin.core.join.LostRange;
 import labeljoin.core.runtime.Endpoint;
 import labeljoin.join.cold.ColdStorageProtocol;
 import labeljoin.join.partition.CheckpointPointer;
@@ -30,6 +32,9 @@ final class DataLossHandler {
   private final ControllerTerm term;
   private final PartitionLedger ledger;
   private final JoinerTracker joiners;
+
+  /** The owners' {@link ColdStorageProtocol.LostObjects#rangesByKey}. */
+  private final Map<String, LostRange> rangesByKey = new TreeMap<>();
 
   DataLossHandler(ControllerTerm term, PartitionLedger ledger, JoinerTracker joiners) {
     this.term = term;
@@ -59,7 +64,10 @@ final class DataLossHandler {
       }
     }
     CompletableFuture<?> written =
-        emptied.isEmpty() ? CompletableFuture.allOf() : ledger.writeRecords(emptied);
+        emptied.isEmpty()
+            ? CompletableFuture.allOf()
+            : ledger.writeLoss(
+                emptied, emptied.stream().map(DataLossHandler::createWholeRange).toList());
     return written
         .thenCompose(_ -> findLostObjects())
         .thenCompose(lostKeys -> dropLostObjects(lostKeys, losses));
@@ -87,7 +95,10 @@ final class DataLossHandler {
                                 LOST_OBJECTS_TIMEOUT_MILLIS,
                                 term.getLoop())
                             .thenAccept(
-                                reply -> reply.keysByStartSlot().values().forEach(lostKeys::addAll))
+                                reply -> {
+                                  reply.keysByStartSlot().values().forEach(lostKeys::addAll);
+                                  rangesByKey.putAll(reply.rangesByKey());
+                                })
                             .exceptionally(_ -> null))
                 .toArray(CompletableFuture<?>[]::new))
         .thenApplyAsync(_ -> lostKeys, term.getLoop());
@@ -114,6 +125,7 @@ final class DataLossHandler {
       return ledger.waitForWrites().thenCompose(_ -> dropLostObjects(lostKeys, losses));
     }
     List<PartitionRecord> records = new ArrayList<>();
+    Set<LostRange> ranges = new LinkedHashSet<>();
     for (PartitionState partition : ledger.getPartitions()) {
       PartitionRecord record = partition.record;
       List<String> keys =
@@ -125,6 +137,7 @@ final class DataLossHandler {
             key ->
                 losses.add(
                     "the predictions of " + partition.formatName() + " in the cold object " + key));
+        keys.forEach(key -> ranges.add(rangesByKey.getOrDefault(key, createWholeRange(record))));
         records.add(
             record
                 .withOwner(record.ownerId())
@@ -133,7 +146,11 @@ final class DataLossHandler {
     }
     return records.isEmpty()
         ? CompletableFuture.completedFuture(losses)
-        : ledger.writeRecords(records).thenApply(_ -> losses);
+        : ledger.writeLoss(records, List.copyOf(ranges)).thenApply(_ -> losses);
+  }
+
+  private static LostRange createWholeRange(PartitionRecord record) {
+    return record.range().toLostRange(Long.MIN_VALUE, Long.MAX_VALUE);
   }
 
   /** A responsive joiner that is still checking its disk may turn out to hold the checkpoint. */

@@ -14,8 +14,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import labeljoin.core.cluster.ControllerTerm;
+import labeljoin.core.cluster.ProtocolVersions;
 import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.config.ColdStorage;
+import labeljoin.core.join.LostRange;
 import labeljoin.core.runtime.Clock;
 import labeljoin.join.partition.JoinMetadata;
 import labeljoin.join.partition.PartitionRecord;
@@ -46,6 +48,9 @@ final class PartitionLedger {
   private @Nullable ColdStorage coldStorage;
   private List<ColdStorage> formerColdStorage = List.of();
 
+  /** After every started write, committed or not. */
+  private List<LostRange> lostRanges = List.of();
+
   PartitionLedger(ControllerTerm term) {
     this.term = term;
     clock = term.getContext().getClock();
@@ -66,6 +71,10 @@ final class PartitionLedger {
   private CompletableFuture<List<PartitionRecord>> loadRecords(
       Map<String, byte[]> values, Supplier<List<PartitionRecord>> createRecords) {
     progress.load(values);
+    lostRanges = JoinMetadata.findLostRanges(values);
+    if (!lostRanges.isEmpty()) {
+      term.publish(StateKeys.LOST_RANGES, new LostRange.History(lostRanges));
+    }
     coldStorage = JoinMetadata.findColdStorage(values);
     formerColdStorage = JoinMetadata.findFormerColdStorage(values);
     UploadOrigin.readAll(values).forEach(origin -> originsByTerm.put(origin.termId(), origin));
@@ -177,6 +186,19 @@ final class PartitionLedger {
           coldStorage = settings;
           formerColdStorage = former;
         });
+  }
+
+  /** Commits {@code records}, which lack the predictions that were lost in {@code ranges}. */
+  CompletableFuture<?> writeLoss(List<PartitionRecord> records, List<LostRange> ranges) {
+    if (term.getProtocolVersion() < ProtocolVersions.RELEASE_0_4_1) {
+      return writeRecords(records);
+    }
+    List<LostRange> written = Stream.concat(lostRanges.stream(), ranges.stream()).toList();
+    lostRanges = written;
+    return writeRecords(
+        records,
+        JoinMetadata.encodeLostRanges(written),
+        () -> term.publish(StateKeys.LOST_RANGES, new LostRange.History(written)));
   }
 
   /** Commits the successors, or the parts, of partitions that are not being written. */

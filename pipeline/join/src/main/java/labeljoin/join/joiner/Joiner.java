@@ -12,11 +12,13 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import labeljoin.core.cluster.ClusterState;
 import labeljoin.core.cluster.Health;
+import labeljoin.core.cluster.ProtocolVersions;
 import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.config.ColdStorage;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.cut.Cuts;
 import labeljoin.core.join.JoinProgress;
+import labeljoin.core.join.LostRange;
 import labeljoin.core.limits.Timeouts;
 import labeljoin.core.log.LogLocator;
 import labeljoin.core.runtime.EventLoop;
@@ -204,7 +206,7 @@ public final class Joiner {
         bucket == null
             ? CompletableFuture.completedFuture(List.of())
             : bucket.blobs().takeAbsentKeys();
-    return absent.thenApplyAsync(
+    return absent.thenComposeAsync(
         keys -> {
           Map<Integer, List<String>> keysByStartSlot = new TreeMap<>();
           for (JoinerProtocol.Assignment assignment : instructions.assignments()) {
@@ -225,9 +227,27 @@ public final class Joiner {
                       .toList());
             }
           }
-          return new ColdStorageProtocol.LostObjects(keysByStartSlot);
+          return findObjectRanges(keys)
+              .thenApply(ranges -> new ColdStorageProtocol.LostObjects(keysByStartSlot, ranges));
         },
         loop);
+  }
+
+  private CompletableFuture<Map<String, LostRange>> findObjectRanges(List<String> keys) {
+    CompletableFuture<Map<String, LostRange>> result =
+        CompletableFuture.completedFuture(new TreeMap<>());
+    if (!keys.isEmpty() && state.getProtocolVersion() >= ProtocolVersions.RELEASE_0_4_1) {
+      for (PartitionRunner runner : partitions.listRunners()) {
+        result =
+            result.thenCombine(
+                runner.findObjectRanges(keys),
+                (all, ranges) -> {
+                  all.putAll(ranges);
+                  return all;
+                });
+      }
+    }
+    return result;
   }
 
   /**

@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -18,6 +19,7 @@ import labeljoin.core.cut.CutSummary;
 import labeljoin.core.format.CorruptDataException;
 import labeljoin.core.format.PooledBytes;
 import labeljoin.core.join.JoinProgress;
+import labeljoin.core.join.LostRange;
 import labeljoin.core.model.TrainingProgress;
 import labeljoin.core.record.IdHasher;
 import labeljoin.core.record.Schema;
@@ -357,6 +359,11 @@ final class PartitionRunner implements CutFeed.Sink {
           }
           return names;
         });
+  }
+
+  /** See {@link PartitionStore#findObjectRanges}. */
+  CompletableFuture<Map<String, LostRange>> findObjectRanges(List<String> keys) {
+    return loop.submit(() -> store == null || closed ? Map.of() : store.findObjectRanges(keys));
   }
 
   private void submitUpdate(Consumer<PartitionStore> update, Runnable onDone) {

@@ -6,6 +6,7 @@ import java.util.TreeMap;
 import labeljoin.core.config.ColdStorage;
 import labeljoin.core.format.Envelope;
 import labeljoin.core.join.JoinProgress;
+import labeljoin.core.join.LostRange;
 import org.jspecify.annotations.Nullable;
 
 /** The keys and encodings of the join's values in the metadata store. */
@@ -21,6 +22,9 @@ public final class JoinMetadata {
 
   /** Release 0.4.0 ignores it. */
   private static final String FORMER_COLD_STORAGE_KEY = KEY_PREFIX + "former-cold-storage";
+
+  private static final String LOST_RANGES_KEY = KEY_PREFIX + "lost-ranges";
+  private static final Envelope LOST_RANGES_ENVELOPE = new Envelope("LJLO", 1);
 
   private record FormerColdStorage(List<ColdStorage> settings) {}
 
@@ -66,6 +70,17 @@ public final class JoinMetadata {
 
   public static Map<String, byte[]> encodeProgress(JoinProgress progress) {
     return Map.of(PROGRESS_KEY, PROGRESS_ENVELOPE.encode(progress));
+  }
+
+  public static List<LostRange> findLostRanges(Map<String, byte[]> values) {
+    byte[] value = values.get(LOST_RANGES_KEY);
+    return value == null
+        ? List.of()
+        : LOST_RANGES_ENVELOPE.decode(value, LostRange.History.class).ranges();
+  }
+
+  public static Map<String, byte[]> encodeLostRanges(List<LostRange> ranges) {
+    return Map.of(LOST_RANGES_KEY, LOST_RANGES_ENVELOPE.encode(new LostRange.History(ranges)));
   }
 
   public static @Nullable ColdStorage findColdStorage(Map<String, byte[]> values) {

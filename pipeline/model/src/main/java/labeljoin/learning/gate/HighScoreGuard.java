@@ -6,12 +6,12 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.join.DailyCount;
 import labeljoin.core.join.Outcome;
+import labeljoin.core.join.PredictionFilter;
 import labeljoin.core.join.TrainingChange;
 import labeljoin.core.model.Model;
 import labeljoin.core.record.Schema;
@@ -129,8 +129,8 @@ final class HighScoreGuard {
     }
   }
 
-  void removeRecords(Set<Long> idHashes) {
-    bands.forEach(band -> new RecordSample(band.rows(), ROWS_PER_BAND).removeRecords(idHashes));
+  void removeRecords(PredictionFilter filter) {
+    bands.forEach(band -> new RecordSample(band.rows(), ROWS_PER_BAND).removeRecords(filter));
   }
 
   /** Drops what is too old to matter, and the records before {@code minEventTime}. */

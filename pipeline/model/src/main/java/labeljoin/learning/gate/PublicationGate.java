@@ -21,6 +21,7 @@ import labeljoin.core.format.Envelope;
 import labeljoin.core.join.DailyCount;
 import labeljoin.core.join.JoinActivity;
 import labeljoin.core.join.Outcome;
+import labeljoin.core.join.PredictionFilter;
 import labeljoin.core.join.TrainingChange;
 import labeljoin.core.model.Model;
 import labeljoin.core.model.RateInterval;
@@ -215,20 +216,22 @@ public final class PublicationGate {
       highScores.addChange(change, score, sampled);
       declines.addChange(change, score, PredictionRecord.readDecision(change.record()));
     }
-    removeFrauds(retractedIdHashes);
+    removeFrauds((idHash, _) -> retractedIdHashes.contains(idHash));
   }
 
-  /** Removes erased predictions from every sample. */
-  public void removeRecords(Set<Long> idHashes) {
-    sample.removeRecords(idHashes);
-    highScores.removeRecords(idHashes);
-    removeFrauds(idHashes);
+  /** Removes erased or lost predictions from every sample. */
+  public void removeRecords(PredictionFilter filter) {
+    sample.removeRecords(filter);
+    highScores.removeRecords(filter);
+    removeFrauds(filter);
   }
 
-  private void removeFrauds(Set<Long> idHashes) {
-    fraudSample.removeRecords(idHashes);
+  private void removeFrauds(PredictionFilter filter) {
+    fraudSample.removeRecords(filter);
     sourceFraudRows =
-        sourceFraudRows.stream().filter(row -> !idHashes.contains(row.idHash())).toList();
+        sourceFraudRows.stream()
+            .filter(row -> !filter.matches(row.idHash(), row.eventTime()))
+            .toList();
   }
 
   /**

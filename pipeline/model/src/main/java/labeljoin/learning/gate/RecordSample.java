@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import labeljoin.core.join.DailyCount;
 import labeljoin.core.join.Outcome;
+import labeljoin.core.join.PredictionFilter;
 import labeljoin.core.join.TrainingChange;
 import labeljoin.core.model.Model;
 import labeljoin.core.record.PredictionRecord;
@@ -100,9 +101,8 @@ final class RecordSample {
     }
   }
 
-  /** Removes the records of {@code idHashes}. */
-  void removeRecords(Set<Long> idHashes) {
-    rows.removeIf(row -> idHashes.contains(row.idHash()));
+  void removeRecords(PredictionFilter filter) {
+    rows.removeIf(row -> filter.matches(row.idHash(), row.eventTime()));
   }
 
   /** Drops the rows beyond the capacity, and those before {@code minEventTime}. */

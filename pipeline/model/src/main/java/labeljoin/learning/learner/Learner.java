@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.config.Times;
@@ -14,6 +13,7 @@ import labeljoin.core.cut.CutSummary;
 import labeljoin.core.format.Envelope;
 import labeljoin.core.join.JoinActivity;
 import labeljoin.core.join.Outcome;
+import labeljoin.core.join.PredictionFilter;
 import labeljoin.core.join.StoppedPayments;
 import labeljoin.core.join.TrainingChange;
 import labeljoin.core.record.Decisions;
@@ -311,9 +311,12 @@ public final class Learner {
         : sampleWeight * merchants.getFraudRate(MerchantTable.computeKey(record));
   }
 
-  /** Removes erased predictions from the sample. The counts, which name no payment, keep them. */
-  public void removeRecords(Set<Long> idHashes) {
-    sample.removeRows(idHashes);
+  /**
+   * Removes erased or lost predictions from the sample. The counts, which name no payment, keep
+   * them.
+   */
+  public void removeRecords(PredictionFilter filter) {
+    sample.removeRows(filter);
     fitOutdated = true;
   }
 

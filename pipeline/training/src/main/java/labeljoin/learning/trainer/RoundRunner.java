@@ -188,6 +188,7 @@ final class RoundRunner {
                 scope.compute(
                     () -> {
                       state.setConfig(config);
+                      state.removeLostRecords(round.lostRanges());
                       return true;
                     }))
         .thenCompose(

@@ -17,6 +17,7 @@ import labeljoin.core.config.Times;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.join.JoinActivity;
 import labeljoin.core.join.JoinProgress;
+import labeljoin.core.join.LostRange;
 import labeljoin.core.runtime.NodeContext;
 import labeljoin.learning.gate.Verdict;
 import labeljoin.learning.learner.RecentPayments;
@@ -351,6 +352,9 @@ final class TrainerSession {
       JoinActivity activity,
       long startMillis) {
     TrainingState.Totals totals = runner.getState().getTotals();
+    LostRange.History lost =
+        Objects.requireNonNullElse(
+            services.state().get(StateKeys.LOST_RANGES), LostRange.History.EMPTY);
     TrainingRound proposal =
         runner
             .getState()
@@ -362,7 +366,8 @@ final class TrainerSession {
                     services.state().getSchema(),
                     getAssignment().acceptedCut(),
                     intermediate),
-                getAssignment().statements());
+                getAssignment().statements())
+            .withLostRanges(lost.ranges().stream().skip(totals.lostRangeCount()).toList());
     return scope
         .callController(TrainingProtocol.BEGIN_ROUND, new BeginRound(epoch, proposal))
         .thenCompose(

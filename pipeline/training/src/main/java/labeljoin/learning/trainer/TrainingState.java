@@ -1,5 +1,6 @@
 package labeljoin.learning.trainer;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -10,7 +11,9 @@ import labeljoin.core.config.Times;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.format.Sha256;
 import labeljoin.core.join.JoinActivity;
+import labeljoin.core.join.LostRange;
 import labeljoin.core.join.Outcome;
+import labeljoin.core.join.PredictionFilter;
 import labeljoin.core.join.TrainingChange;
 import labeljoin.core.model.Manifest.WindowSummary;
 import labeljoin.core.record.Schema;
@@ -39,6 +42,7 @@ final class TrainingState {
    * @param firstEventTime no record that was trained on is older; 0 in a checkpoint of release
    *     0.2.0
    * @param configVersion that of {@code cut}
+   * @param lostRangeCount how many of {@code StateKeys.LOST_RANGES} the rounds have had
    */
   record Totals(
       long round,
@@ -50,7 +54,8 @@ final class TrainingState {
       long[] exampleCounts,
       long[] positiveCounts,
       long firstEventTime,
-      int configVersion) {}
+      int configVersion,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) int lostRangeCount) {}
 
   /** A round's result, and what the gate made of it. */
   record Result(RoundResult learned, Verdict verdict, RecentPayments payments) {}
@@ -96,6 +101,7 @@ final class TrainingState {
             new long[windowCount],
             new long[windowCount],
             Long.MAX_VALUE,
+            0,
             0));
   }
 
@@ -157,8 +163,7 @@ final class TrainingState {
             .collect(Collectors.toSet());
     List<TrainingChange> chunk = changes;
     if (!erasedIdHashes.isEmpty()) {
-      learner.removeRecords(erasedIdHashes);
-      gate.removeRecords(erasedIdHashes);
+      removeRecords((idHash, _) -> erasedIdHashes.contains(idHash));
       changes.stream().filter(TrainingChange::isErasure).forEach(this::countErasedExamples);
       chunk = changes.stream().filter(change -> !change.isErasure()).toList();
     }
@@ -174,6 +179,20 @@ final class TrainingState {
     }
     roundChangedExamples = true;
     learner.train(trainedChunk);
+  }
+
+  /** Call it before the round's changes. No erasure reports a prediction that the join lacks. */
+  void removeLostRecords(List<LostRange> ranges) {
+    if (!ranges.isEmpty()) {
+      removeRecords(
+          (idHash, eventTime) ->
+              ranges.stream().anyMatch(range -> range.containsPrediction(idHash, eventTime)));
+    }
+  }
+
+  private void removeRecords(PredictionFilter filter) {
+    learner.removeRecords(filter);
+    gate.removeRecords(filter);
   }
 
   /** The round's activity omits them, since nothing is trained on them. */
@@ -221,7 +240,8 @@ final class TrainingState {
             exampleCounts.clone(),
             positiveCounts.clone(),
             firstEventTime,
-            round.cut().configVersion());
+            round.cut().configVersion(),
+            totals.lostRangeCount() + round.lostRanges().size());
     return new Result(result, verdict, learner.collectRecentPayments());
   }
 

@@ -4,6 +4,7 @@ import labeljoin.core.config.Role;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.cut.WatermarkGenerations;
 import labeljoin.core.join.JoinProgress;
+import labeljoin.core.join.LostRange;
 import labeljoin.core.log.ReplicaGroups;
 import labeljoin.core.model.TrainingProgress;
 import labeljoin.core.record.Schema;
@@ -91,6 +92,10 @@ public final class StateKeys {
    * joined. Published by {@code node}.
    */
   public static final StateKey<Long> ERASURE_CUT = new StateKey<>("erasure-cut", Long.class, false);
+
+  /** Absent until the join has lost predictions. Published by {@code join}. */
+  public static final StateKey<LostRange.History> LOST_RANGES =
+      new StateKey<>("lost-ranges", LostRange.History.class, false).withReceiverRoles(Role.TRAINER);
 
   private StateKeys() {}
 }

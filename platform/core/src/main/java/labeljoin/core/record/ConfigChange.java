@@ -22,9 +22,8 @@ public record ConfigChange(
    * @param deletionTime that of the last cut with the previous retention
    * @param suspended whether deletion stays at {@code deletionTime}, or at that of the suspension
    *     in progress, until a later change; set only from {@code ProtocolVersions.RELEASE_0_4_1} on
-   * @param completeTime earlier predictions that are past
-   *     the previous retention expire even if the new one is longer; null before {@code
-   *     ProtocolVersions.RELEASE_0_4_1}
+   * @param completeTime earlier predictions that are past the previous retention expire even if the
+   *     new one is longer; null before {@code ProtocolVersions.RELEASE_0_4_1}
    */
   public record Retention(
       long lengthMillis,

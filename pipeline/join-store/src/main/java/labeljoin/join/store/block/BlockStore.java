@@ -3,12 +3,16 @@ package labeljoin.join.store.block;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import labeljoin.core.join.LostRange;
 import labeljoin.core.record.FeatureType;
 import labeljoin.join.store.ColdFile;
 import labeljoin.join.store.ColdFileId;
@@ -96,6 +100,20 @@ public final class BlockStore {
   /** Takes the blocks in these objects for absent. Their files are then rewritten without them. */
   public void dropLostObjects(List<String> keys) {
     coldReader.lostKeys.addAll(keys);
+  }
+
+  /** See {@code PartitionStore.findObjectRanges}. */
+  public Map<String, LostRange> findObjectRanges(Set<String> keys) {
+    Map<String, LostRange> rangesByKey = new TreeMap<>();
+    for (BlockFile file : files.getRuns()) {
+      if (file.isCold()) {
+        Extent extent = file.getSummary().extent();
+        ColdFile cold = file.getColdFile();
+        LostRange range = cold.id().range().toLostRange(extent.minTime(), extent.maxTime());
+        cold.streamKeys().filter(keys::contains).forEach(key -> rangesByKey.put(key, range));
+      }
+    }
+    return rangesByKey;
   }
 
   public RunSet<BlockFile> getRuns() {

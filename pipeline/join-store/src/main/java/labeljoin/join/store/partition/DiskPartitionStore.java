@@ -3,10 +3,12 @@ package labeljoin.join.store.partition;
 import java.nio.ByteBuffer;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
+import labeljoin.core.config.Times;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.join.AliasConflict;
 import labeljoin.core.join.ChangeFilter;
@@ -22,6 +24,7 @@ import labeljoin.core.join.JoinReader.PredictionKey;
 import labeljoin.core.join.JoinReader.SampleQuery;
 import labeljoin.core.join.JoinReader.TrainingQuery;
 import labeljoin.core.join.LabelEffect;
+import labeljoin.core.join.LostRange;
 import labeljoin.core.join.SampledPrediction;
 import labeljoin.core.join.TrainingChange;
 import labeljoin.core.record.FeatureType;
@@ -89,6 +92,11 @@ final class DiskPartitionStore implements PartitionStore {
   @Override
   public void dropLostObjects(List<String> keys) {
     state.blocks.dropLostObjects(keys);
+  }
+
+  @Override
+  public Map<String, LostRange> findObjectRanges(List<String> keys) {
+    return state.blocks.findObjectRanges(Set.copyOf(keys));
   }
 
   @Override
@@ -269,13 +277,32 @@ final class DiskPartitionStore implements PartitionStore {
   @Override
   public Cursor<TrainingChange> readTrainingChanges(TrainingQuery query) {
     checkCuts(query.afterCut(), query.cut());
-    return new TrainingCursor(state, trainingMiniblocks, query);
+    long afterCut = skipLostCuts(query.afterCut());
+    return afterCut > query.cut()
+        ? _ -> false
+        : new TrainingCursor(
+            state,
+            trainingMiniblocks,
+            new TrainingQuery(
+                afterCut, query.cut(), query.fromTime(), query.toTime(), query.sampleShift()));
   }
 
   @Override
   public Cursor<JoinActivity> readActivity(long afterCut, long cut) {
     checkCuts(afterCut, cut);
-    return new ActivityCursor(state, trainingMiniblocks, afterCut, cut);
+    long keptCut = skipLostCuts(afterCut);
+    return keptCut > cut ? _ -> false : new ActivityCursor(state, trainingMiniblocks, keptCut, cut);
+  }
+
+  /**
+   * A store that {@code declare-data-lost} has emptied starts at a cut without a time. Failing a
+   * round for it would drop the other partitions' corrections and erasures too.
+   */
+  private long skipLostCuts(long afterCut) {
+    long firstCut = state.cuts.getFirstCut();
+    return afterCut < firstCut && state.cuts.getDeletionTime(firstCut) == Times.NONE
+        ? firstCut
+        : afterCut;
   }
 
   @Override

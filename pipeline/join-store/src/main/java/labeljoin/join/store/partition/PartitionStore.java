@@ -3,6 +3,7 @@ package labeljoin.join.store.partition;
 import java.nio.ByteBuffer;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import labeljoin.core.ServiceException;
@@ -23,6 +24,7 @@ import labeljoin.core.join.JoinReader.IdUses;
 import labeljoin.core.join.JoinReader.PredictionKey;
 import labeljoin.core.join.JoinReader.TrainingQuery;
 import labeljoin.core.join.LabelEffect;
+import labeljoin.core.join.LostRange;
 import labeljoin.core.join.SampledPrediction;
 import labeljoin.core.join.Shard;
 import labeljoin.core.join.TrainingChange;
@@ -72,6 +74,9 @@ public interface PartitionStore extends AutoCloseable {
    * method.
    */
   void dropLostObjects(List<String> keys);
+
+  /** Returns, for each of {@code keys} that this store reads, the predictions of its whole file. */
+  Map<String, LostRange> findObjectRanges(List<String> keys);
 
   /**
    * Applies the cuts up to {@code cut} as release 0.3.0 did, which ignored expired predictions, so

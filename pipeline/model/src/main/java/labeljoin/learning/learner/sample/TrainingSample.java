@@ -3,10 +3,10 @@ package labeljoin.learning.learner.sample;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.config.Times;
 import labeljoin.core.cut.CutSummary;
+import labeljoin.core.join.PredictionFilter;
 import labeljoin.core.join.StoppedPayments;
 import labeljoin.core.join.TrainingChange;
 import labeljoin.core.record.Schema;
@@ -130,8 +130,8 @@ public final class TrainingSample {
     return Math.max(config.retentionMillis(), config.windows().getLast().lengthMillis() / 2 * 3);
   }
 
-  public void removeRows(Set<Long> idHashes) {
-    rows.retainRows(row -> !idHashes.contains(row.idHash()));
+  public void removeRows(PredictionFilter filter) {
+    rows.retainRows(row -> !filter.matches(row.idHash(), row.eventTime()));
   }
 
   public long[] getFrontiers() {

@@ -1,5 +1,6 @@
 package labeljoin.learning.trainer.protocol;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -7,6 +8,7 @@ import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cut.CutSummary;
+import labeljoin.core.join.LostRange;
 import labeljoin.core.record.Schema;
 import labeljoin.learning.declaration.Declarations;
 import labeljoin.learning.declaration.Resolution;
@@ -25,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  *     not published
  * @param declarations null if they are those of the previous round
  * @param resolutions the operator's statements since the previous round
+ * @param lostRanges what was declared lost since the previous round, and leaves the samples
  */
 public record TrainingRound(
     long number,
@@ -36,10 +39,12 @@ public record TrainingRound(
     long acceptedCut,
     boolean intermediate,
     @Nullable Declarations declarations,
-    List<Resolution> resolutions) {
+    List<Resolution> resolutions,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<LostRange> lostRanges) {
   /** A round of release 0.3 has no resolutions. */
   public TrainingRound {
     resolutions = Objects.requireNonNullElse(resolutions, List.of());
+    lostRanges = Objects.requireNonNullElse(lostRanges, List.of());
   }
 
   public static TrainingRound create(
@@ -59,6 +64,7 @@ public record TrainingRound(
         acceptedCut,
         intermediate,
         null,
+        List.of(),
         List.of());
   }
 
@@ -74,7 +80,23 @@ public record TrainingRound(
         acceptedCut,
         intermediate,
         newDeclarations,
-        newResolutions);
+        newResolutions,
+        lostRanges);
+  }
+
+  public TrainingRound withLostRanges(List<LostRange> newLostRanges) {
+    return new TrainingRound(
+        number,
+        afterCut,
+        cut,
+        featureCount,
+        retiredFeatures,
+        learnerVersion,
+        acceptedCut,
+        intermediate,
+        declarations,
+        resolutions,
+        newLostRanges);
   }
 
   /** Returns the indexes of the features that a round of {@code schema} is trained without. */

@@ -1,0 +1,7 @@
+package labeljoin.core.join;
+
+/** Selects predictions by their keys. */
+@FunctionalInterface
+public interface PredictionFilter {
+  boolean matches(long idHash, long eventTime);
+}
