@@ -204,7 +204,11 @@ class BackupRestoreTest {
     try (TestCluster cluster = TestCluster.start(CONFIG, 3, "@" + optionsFile)) {
       api = new ApiCaller(cluster.get());
       api.score("kept", readClock(), Map.of());
-      backUp(cluster);
+      CommandRunner.runCommand(
+          List.of(
+              "backup",
+              "--to=" + backups,
+              "--url=" + String.join(",", cluster.get().getScorerUrls())));
 
       Files.writeString(optionsFile, "");
       assertRestoredVersion(cluster, ProtocolVersions.SUPPORTED.max());
