@@ -15,9 +15,5 @@
 - **Tests.** `ErasureTest.anErasedCardThatWasDeclaredLostLeavesTheCheckpoints`, which failed before, `aLostObjectTakesOnlyThePaymentsOfItsTimeFromTheSamples` and `lostRangesArePublishedOnlyAfterTheUpgrade`.
 - **Cost.** The model is trained without the lost payments, and without the intact ones of the same file's times. One more metadata key, and a component of a round, of a checkpoint and of a joiner's reply. A declaration before `upgrade finalize` writes none, and leaves the samples as they are.
 
-## A lost partition hid the other partitions' erasures
-
-- **Found by** a model's review of the design.
-- **Cause.** An emptied partition failed the round that spans the loss, which the trainer then skipped for all partitions. An erasure is reported in only one round.
-- **Fix.** An emptied store gives training the changes from its first cut on.
-- **Test.** `ErasureTest.aLostPartitionHidesNoErasureOfAnIntactOneFromTraining`, which fails without it.
+A wrong guess, from a model's review: that an emptied partition fails the round that spans the loss, so that the trainer skips the other partitions' erasures too. It gives no changes for its lost cuts instead.
+`ErasureTest.aLostPartitionHidesNoErasureOfAnIntactOneFromTraining` passed without the fix that was written for it, which was dropped.

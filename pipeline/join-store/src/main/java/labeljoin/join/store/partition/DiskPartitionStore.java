@@ -8,7 +8,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
-import labeljoin.core.config.Times;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.join.AliasConflict;
 import labeljoin.core.join.ChangeFilter;
@@ -277,32 +276,13 @@ final class DiskPartitionStore implements PartitionStore {
   @Override
   public Cursor<TrainingChange> readTrainingChanges(TrainingQuery query) {
     checkCuts(query.afterCut(), query.cut());
-    long afterCut = skipLostCuts(query.afterCut());
-    return afterCut > query.cut()
-        ? _ -> false
-        : new TrainingCursor(
-            state,
-            trainingMiniblocks,
-            new TrainingQuery(
-                afterCut, query.cut(), query.fromTime(), query.toTime(), query.sampleShift()));
+    return new TrainingCursor(state, trainingMiniblocks, query);
   }
 
   @Override
   public Cursor<JoinActivity> readActivity(long afterCut, long cut) {
     checkCuts(afterCut, cut);
-    long keptCut = skipLostCuts(afterCut);
-    return keptCut > cut ? _ -> false : new ActivityCursor(state, trainingMiniblocks, keptCut, cut);
-  }
-
-  /**
-   * A store that {@code declare-data-lost} has emptied starts at a cut without a time. Failing a
-   * round for it would drop the other partitions' corrections and erasures too.
-   */
-  private long skipLostCuts(long afterCut) {
-    long firstCut = state.cuts.getFirstCut();
-    return afterCut < firstCut && state.cuts.getDeletionTime(firstCut) == Times.NONE
-        ? firstCut
-        : afterCut;
+    return new ActivityCursor(state, trainingMiniblocks, afterCut, cut);
   }
 
   @Override
