@@ -9,4 +9,4 @@
 - **Tests.** `HiddenLabelsTest`, `StoppedPaymentsTest`, `PartitionStorePropertyTest` and `ExampleFileWriterTest`. With half of the declined frauds reported, the matrix's ratio was up to 1.70, and is now 0.98 to 1.03.
 - **Cost.** A caller that sets a policy and ignores it trains on 5% of the high scores. No format changes: the encoding of an outcome already had a bit for each of label and weight.
 - **workflow-2b.** Without a policy, the export had weight 1 for a `declined` that another label overrides. `--for-training` now sets `omit_stopped_weights` in `ExamplesRequest`, from `upgrade finalize` on, and the join applies training's rule.
-  The change feed keeps the examples' weights, since such a `declined` is no revision. The test is `TrainingExportTest.aDeclinedPaymentThatAnotherSourceConfirmsHasWeightZeroForTraining`.
+  The change feed keeps the examples' weights, since rule 5 fixes them and such a `declined` is no revision. That part stays open, and `TrainingDecisionTest.theChangeFeedShowsADeclineThatAnotherSourceOverrides` is expected to fail. The export's test is `TrainingExportTest.aDeclinedPaymentThatAnotherSourceConfirmsHasWeightZeroForTraining`.

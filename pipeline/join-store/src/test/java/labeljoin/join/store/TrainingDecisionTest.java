@@ -5,12 +5,17 @@ import static labeljoin.join.store.StoreFixture.ORIGIN;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import labeljoin.core.join.Example;
 import labeljoin.core.join.JoinReader.TrainingQuery;
 import labeljoin.core.join.TrainingChange;
 import labeljoin.core.record.Decisions;
+import labeljoin.core.record.LabelEvent;
+import labeljoin.core.record.LabelValue;
 import labeljoin.core.record.PredictionRecord;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TrainingDecisionTest {
   private final StoreFixture fixture = new StoreFixture();
@@ -41,5 +46,23 @@ class TrainingDecisionTest {
     assertThat(fixture.readExamples(0).getFirst().record()).isEqualTo(carried.encode());
     carried.decision = measured ? carried.decision : Decisions.NONE;
     assertThat(changes).extracting(TrainingChange::record).containsExactly(carried.encode());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "workflow-2b: rule 5 gives an example the weight of the label that applies",
+      withExceptions = AssertionError.class)
+  void theChangeFeedShowsADeclineThatAnotherSourceOverrides() {
+    fixture.applyCut(
+        List.of(
+            fixture.createRecord("pay", ORIGIN, 0, 1),
+            new LabelEvent("pay", ORIGIN, 0, LabelValue.DECLINED, 0, 0),
+            new LabelEvent("pay", ORIGIN, 0, LabelValue.LEGIT, 1, 0)));
+    fixture.setTime(ORIGIN + HOUR);
+    fixture.applyCut(List.of());
+
+    List<Example> changes = fixture.readChanges(fixture.stores.getFirst(), 0, fixture.cut);
+
+    assertThat(changes.getFirst().outcome().weight()).isZero();
   }
 }
