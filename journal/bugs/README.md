@@ -110,7 +110,7 @@ By ID. The sections after this one have the earlier releases' bugs.
 - [replica-4: an empty or older disk forgot a seal, so a flush passed an acknowledged label](0.4.1/replica-4-empty-disk-forgets-seal.md)
 - [replica-5: a reinstalled scorer acknowledged scores in a deleted group](0.4.1/replica-5-reinstalled-scorer-acknowledges-in-deleted-group.md)
 - [replica-6: a lost commit of ZooKeeper changed a flushed cut](0.4.1/replica-6-lost-metadata-commit-changes-cut.md)
-- [replica-7: `now` goes back after every machine has rebooted (open)](0.4.1/replica-7-now-goes-back-after-a-reboot.md)
+- [replica-7: `now` goes back after every machine has rebooted (partly open)](0.4.1/replica-7-now-goes-back-after-a-reboot.md)
 - [replica-9: repeated power losses left every log of ZooKeeper "damaged"](0.4.1/replica-9-repeated-power-loss-tears-every-log.md)
 - [replica-10: a snapshot acknowledges with a replaced machine (open)](0.4.1/replica-10-snapshot-beside-a-replaced-machine.md)
 - [restore-1: a longer retention deleted the predictions whose expiry was postponed](0.4.1/restore-1-longer-retention-deletes-postponed-predictions.md)

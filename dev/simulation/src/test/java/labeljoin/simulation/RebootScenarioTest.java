@@ -7,6 +7,8 @@ import labeljoin.core.config.Role;
 import labeljoin.node.api.StatusService;
 import labeljoin.testkit.SimulatedMachine;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restarts, reboots and snapshots in zone b of nine nodes while zone a is away, under traffic. */
@@ -68,16 +70,32 @@ class RebootScenarioTest {
     scenario.assertAuditPasses();
   }
 
+  @ParameterizedTest
+  @CsvSource({"20000, 65000", "5000, 45000", "29000, 500000"})
+  void theStatusTimeDoesNotGoBackAfterEveryMachineHasRebooted(long runMillis, long outageMillis) {
+    assertStatusTimeOutlastsOutage(runMillis, outageMillis);
+
+    long timeWithoutController = cluster.readStatus().now();
+    startMachines(listZone("a"));
+    cluster.flush();
+    assertThat(cluster.readStatus().now())
+        .isBetween(timeWithoutController, scenario.simulator.getEventTime());
+  }
+
   @Test
   @ExpectedToFail(
       value = "replica-7: a held clock restarts from a time that is saved only every 30 s",
       withExceptions = AssertionError.class)
-  void theStatusTimeDoesNotGoBackAfterEveryMachineHasRebooted() {
+  void theStatusTimeDoesNotGoBackAfterAnOutageThatHoldsTheClock() {
+    assertStatusTimeOutlastsOutage(20_000, 700_000);
+  }
+
+  private void assertStatusTimeOutlastsOutage(long runMillis, long outageMillis) {
     scenario.clients.stop();
-    scenario.simulator.runForMillis(20_000);
+    scenario.simulator.runForMillis(runMillis);
     long timeBeforeOutage = cluster.readStatus().now();
     scenario.simulator.getMachines().forEach(SimulatedMachine::losePower);
-    scenario.simulator.runForMillis(65_000);
+    scenario.simulator.runForMillis(outageMillis);
 
     startMachines(listZone("b"));
     startMachines(listZone("c"));

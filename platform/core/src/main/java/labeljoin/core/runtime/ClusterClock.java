@@ -90,6 +90,18 @@ public final class ClusterClock {
     return toEventDuration(current.uncertaintyMillis() + current.lagMillis()) + getEventTime();
   }
 
+  /**
+   * Returns {@link #getEventTime}, but includes a step that waits only for a controller. The time
+   * from which a rebooted node continues is behind its earlier readings, and this one is not.
+   */
+  public long getReportedTime() {
+    long offsetMillis = reference.offsetMillis();
+    return isHeld()
+            && stepVerifier.limitOffset(offsetMillis, /* isController= */ true) == offsetMillis
+        ? getLatestPossibleTime()
+        : getEventTime();
+  }
+
   public boolean isHeld() {
     return reference.lagMillis() > 0;
   }

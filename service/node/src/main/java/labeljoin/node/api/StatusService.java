@@ -345,7 +345,7 @@ public final class StatusService {
         stale,
         mayBeBehind || lacksConfig,
         context.getClusterClock().isConfirmed(),
-        context.getClusterClock().getEventTime(),
+        context.getClusterClock().getReportedTime(),
         served.number(),
         served.effectiveFrom(),
         join,
