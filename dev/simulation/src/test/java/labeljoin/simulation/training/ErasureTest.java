@@ -15,17 +15,22 @@ import java.util.stream.Stream;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.StateKeys;
+import labeljoin.core.config.NodeSpec;
 import labeljoin.core.config.Role;
+import labeljoin.core.config.Times;
 import labeljoin.core.format.ByteReader;
 import labeljoin.core.join.ExampleColumns;
 import labeljoin.core.join.FeatureMatch;
 import labeljoin.core.join.Pages;
 import labeljoin.core.join.Shard;
+import labeljoin.core.record.Alias;
 import labeljoin.core.record.IdHasher;
 import labeljoin.core.record.LabelEvent;
+import labeljoin.core.record.LabelValue;
 import labeljoin.core.runtime.Endpoint;
 import labeljoin.join.store.HashRange;
 import labeljoin.learning.trainer.ModelAdmin;
+import labeljoin.node.api.LabelService;
 import labeljoin.node.api.ReadService;
 import labeljoin.node.erasure.ErasureProtocol;
 import labeljoin.testkit.SimulatedBucket;
@@ -38,6 +43,7 @@ import labeljoin.workload.api.ModelManifest;
 import labeljoin.workload.api.ScoreRequest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -127,6 +133,102 @@ class ErasureTest {
     assertThat(isInBucket("CardOfAnother/Xw")).isTrue();
     assertThat(fixture.reader.getPrediction("pay1").records()).hasSize(2);
     fixture.waitForVersions(2, TrainingFixture.TIMEOUT_MILLIS);
+  }
+
+  private enum NodeState {
+    BUSY,
+    IDLE,
+    DRAINED,
+    RETURNING
+  }
+
+  /**
+   * Plants a marker in each value that a payment brings, through a fourth node that then has {@code
+   * nodeState}. Rule 13 covers only the records, and an erasure the labels and aliases too.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "BUSY, true", "IDLE, true", "DRAINED, true", "RETURNING, true",
+    "BUSY, false", "IDLE, false", "DRAINED, false", "RETURNING, false"
+  })
+  void noMarkerOutlastsTheDeadlineOnAnyNode(NodeState nodeState, boolean isErased) {
+    fixture =
+        new TrainingFixture(
+            5,
+            3,
+            CONFIG_YAML
+                + """
+                aggregates:
+                  - {name: card_count, key: card, function: count, window: 16d}
+                  - {name: merchant_cards, key: merchant_id, function: distinct_count, feature: card, window: 16d}
+                cold_storage: {url: 's3://bucket', hot_period: 5h}
+                """);
+    SimulatedMachine added =
+        fixture.simulator.addMachine(
+            new NodeSpec("n4", "a", List.of(Role.SCORER, Role.JOINER), "127.0.0.1", 9900));
+    fixture.cluster.start("n4");
+    fixture.simulator.runForMillis(15_000);
+    long eventTime = fixture.simulator.getEventTime() - (isErased ? 0 : RETENTION - DAY);
+    plantMarkers(eventTime, isErased);
+    fixture.simulator.runForMillis(DAY / 2 / SPEED);
+    assertThat(fixture.listFilesContaining(MARKER)).anyMatch(path -> path.startsWith("n4/"));
+
+    switch (nodeState) {
+      case BUSY -> {}
+      case IDLE -> fixture.traffic.stopPayments();
+      case DRAINED ->
+          fixture.cluster.callUntilAvailable(
+              scorer -> scorer.admin().drainNode("n4").thenApply(_ -> true));
+      case RETURNING -> added.kill();
+    }
+    long deadline = eventTime + RETENTION * 9 / 8;
+    if (isErased) {
+      assertThat(waitForJob(startErasure()).result().matchedIds()).hasSize(24);
+      deadline = fixture.simulator.getEventTime() + RETENTION / 8;
+    }
+    fixture.simulator.runForMillis((deadline - fixture.simulator.getEventTime()) / SPEED);
+    if (nodeState == NodeState.RETURNING) {
+      fixture.cluster.start("n4");
+    }
+    // The bucket's objects are deleted by passes that are at least 10 s of wall time apart.
+    fixture.simulator.runForMillis(30_000);
+
+    assertThat(fixture.listFilesContaining(MARKER)).isEmpty();
+    assertThat(isInBucket(MARKER)).isFalse();
+    assertThat(fixture.simulator.getMetadata().getEntries().values())
+        .noneMatch(
+            entry -> new String(entry.value(), StandardCharsets.ISO_8859_1).contains(MARKER));
+  }
+
+  private void plantMarkers(long eventTime, boolean marksLabels) {
+    String labelPrefix = marksLabels ? MARKER : "";
+    for (int index = 0; index < 24; index++) {
+      String requestId = "pay" + index;
+      for (int attempt = 0; attempt < 2; attempt++) {
+        var request = new ScoreRequest(requestId, eventTime, "m", Map.of("card", MARKER), attempt);
+        fixture.simulator.await(
+            fixture.cluster.score("n4", request, TIMEOUT_MILLIS), TIMEOUT_MILLIS);
+      }
+      var alias = new Alias(labelPrefix + "charge" + index, requestId);
+      String labelId = labelPrefix + "dispute";
+      List<LabelService.Label> labels =
+          List.of(
+              new LabelService.Label(
+                  requestId, eventTime, LabelValue.FRAUD, 0, false, labelId, null, false),
+              new LabelService.Label(
+                  alias.name(), eventTime, LabelValue.FRAUD, 1, true, labelId, null, false),
+              // It is held, since no prediction has its event time.
+              new LabelService.Label(
+                  requestId, eventTime, LabelValue.FRAUD, 2, false, labelId, eventTime - 1, false));
+      fixture.cluster.callUntilAvailable(
+          scorer ->
+              scorer.labels().append(new LabelService.Batch("customer", 1, labels, Times.NONE)));
+      fixture.cluster.callUntilAvailable(
+          scorer ->
+              scorer
+                  .labels()
+                  .appendAliases(new LabelService.AliasBatch(List.of(alias), Times.NONE)));
+    }
   }
 
   /** The isolated node is the scorer of the export, and the former owner of some partitions. */

@@ -49,11 +49,15 @@ final class DataLossHandler {
           ServiceException.unavailable(
               "the controller has just started and does not yet know which joiners hold checkpoints"));
     }
+    if (ledger.getPartitions().stream()
+        .anyMatch(partition -> partition.writing && isLost(partition))) {
+      return ledger.waitForWrites().thenCompose(_ -> declareDataLost());
+    }
     List<String> losses = new ArrayList<>();
     List<PartitionRecord> emptied = new ArrayList<>();
     for (PartitionState partition : ledger.getPartitions()) {
       CheckpointPointer checkpoint = partition.record.checkpoint();
-      if (!partition.writing && checkpoint.catalog() != null && isLost(partition)) {
+      if (isLost(partition)) {
         losses.add(partition.formatName() + " up to cut " + checkpoint.cut());
         emptied.add(
             partition
@@ -155,7 +159,8 @@ final class DataLossHandler {
 
   /** A responsive joiner that is still checking its disk may turn out to hold the checkpoint. */
   private boolean isLost(PartitionState partition) {
-    return JoinHealth.isUnreachable(partition, joiners)
+    return partition.record.checkpoint().catalog() != null
+        && JoinHealth.isUnreachable(partition, joiners)
         && partition.record.listNodeIds().stream()
             .filter(joiners::isResponsive)
             .allMatch(partition.committed.lackingIds::contains);

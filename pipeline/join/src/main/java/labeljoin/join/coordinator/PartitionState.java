@@ -65,6 +65,7 @@ final class PartitionState {
     for (Holdings known : proposed == null ? List.of(committed) : List.of(committed, proposed)) {
       if (known.pointer.equals(updated.checkpoint())) {
         known.holderIds.stream().filter(updated::hasNode).forEach(next.committed.holderIds::add);
+        known.lackingIds.stream().filter(updated::hasNode).forEach(next.committed.lackingIds::add);
       }
     }
     if (updated.checkpoint().equals(record.checkpoint())) {

@@ -19,6 +19,8 @@ import labeljoin.core.ServiceException;
 import labeljoin.core.aggregate.Declaration;
 import labeljoin.core.aggregate.SeriesKey;
 import labeljoin.core.cluster.StateKeys;
+import labeljoin.core.config.BucketLocation;
+import labeljoin.core.config.ColdStorage;
 import labeljoin.core.config.NodeSpec;
 import labeljoin.core.config.Role;
 import labeljoin.core.format.Codec;
@@ -34,6 +36,7 @@ import labeljoin.core.record.Aggregate;
 import labeljoin.core.record.FeatureType;
 import labeljoin.core.record.Schema;
 import labeljoin.join.checkpoint.CheckpointCopy;
+import labeljoin.join.cold.ColdStorageProtocol;
 import labeljoin.join.partition.CheckpointPointer;
 import labeljoin.join.partition.JoinMetadata;
 import labeljoin.join.partition.JoinerProtocol;
@@ -48,6 +51,8 @@ import labeljoin.testkit.SimulatedMachine;
 import labeljoin.testkit.Simulator;
 import labeljoin.testkit.TestExamples;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One fault at a time. All durations are simulated. */
 class JoinClusterTest {
@@ -667,6 +672,27 @@ class JoinClusterTest {
                     1000)
                 .records())
         .isNotEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 15, 25})
+  void givesUpAPartitionWhoseRecordIsBeingWritten(int delayMillis) {
+    for (String nodeId : joinerIds) {
+      cluster.damagedZones.add(simulator.getMachine(nodeId).getSpec().zone());
+      simulator.getMachine(nodeId).kill();
+      simulator.getMachine(nodeId).getDisk().wipe("");
+      cluster.startNode(nodeId);
+    }
+    simulator.runForMillis(20_000);
+
+    // The update writes every partition's record.
+    var _ =
+        cluster.startControllerCall(
+            ColdStorageProtocol.UPDATE,
+            new ColdStorage(new BucketLocation(JoinFixture.COLD_URL, null, null), 3_600_000));
+    simulator.runForMillis(delayMillis);
+
+    assertThat(simulator.await(cluster.control.declareDataLost(), 1000)).hasSize(12);
   }
 
   @Test

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.ClusterState;
@@ -134,9 +135,11 @@ final class JoinFixture {
   /** Sends a command of {@link ColdStorageProtocol} to the controller. */
   <Q> ColdStorageProtocol.Status callController(
       Endpoint<Q, ColdStorageProtocol.Status> endpoint, Q request) {
-    return simulator.await(
-        readerState.callController(endpoint, request, 5000, reader.createLoop("admin")),
-        TIMEOUT_MILLIS);
+    return simulator.await(startControllerCall(endpoint, request), TIMEOUT_MILLIS);
+  }
+
+  <Q, R> CompletableFuture<R> startControllerCall(Endpoint<Q, R> endpoint, Q request) {
+    return readerState.callController(endpoint, request, 5000, reader.createLoop("admin"));
   }
 
   /** Returns the objects that the committed checkpoints name, as {@code URL/KEY}. */
