@@ -55,7 +55,7 @@ By ID. The sections after this one have the earlier releases' bugs.
 - [disk-1: a disk without space for one checkpoint had no exit](0.4.1/disk-1-no-space-for-a-checkpoint.md)
 - [estimate-2, training-8: a declined attack took the nowcast to 1, and publishing stopped](0.4.1/estimate-2-declined-attack-stops-publishing.md)
 - [feed-1: false `declined` labels raised the scores 2.4 times](0.4.1/feed-1-false-declines-raise-scores.md)
-- [feeds-1: an acknowledged alias loses to a later, conflicting one (open)](0.4.1/feeds-1-later-alias-wins.md)
+- [feeds-1: an acknowledged alias loses to a later, conflicting one (partly open)](0.4.1/feeds-1-later-alias-wins.md)
 - [feeds-2: importing payments that were scored live made them unmeasured](0.4.1/feeds-2-import-removes-exploration-weights.md)
 - [feeds-3: after a restore, a source that was added since the backup took watermarks at once](0.4.1/feeds-3-added-source-skips-the-resend.md)
 - [feeds-4: after a restore, the alias watermark passed the lost aliases](0.4.1/feeds-4-alias-watermark-passes-a-restore.md)

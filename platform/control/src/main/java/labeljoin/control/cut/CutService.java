@@ -69,6 +69,10 @@ public final class CutService {
     term.serve(READ_CUTS, (sender, request) -> handleRead(request));
     serveForWaitingCaller(READ_JOINED_CUT, this::readJoinedCut);
     serveForWaitingCaller(FLUSH, cutLoop::flush);
+    var aliasClaims = new AliasClaims(term.getLoop(), term.getContext().getClock(), cutLoop::flush);
+    term.serve(
+        AliasClaims.CLAIM,
+        (_, request) -> CompletableFuture.completedFuture(aliasClaims.claimBatches(request)));
     TimedCommand.serveBothForms(term, CONFIRM_TIME, (_, _) -> cutLoop.confirmTime());
     term.serve(
         LogCollector.WAKE_UP,

@@ -7,6 +7,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import labeljoin.control.cut.AliasSequencer;
 import labeljoin.control.source.SourceProtocol;
 import labeljoin.control.source.SourceProtocol.Outcome;
 import labeljoin.control.source.SourceProtocol.Report;
@@ -95,6 +96,7 @@ public final class LabelService {
   private final @Nullable RestorePoint restorePoint;
   private final RequestRules rules;
   private final IdHasher hasher;
+  private final AliasSequencer aliasSequencer;
   private final Map<String, LongConsumer> acceptedCountsBySource = new ConcurrentHashMap<>();
   private final LongConsumer acceptedAliasCount;
 
@@ -107,6 +109,7 @@ public final class LabelService {
     clock = context.getClusterClock();
     rules = new RequestRules(context, state);
     hasher = new IdHasher(context.getCluster().idHashKey());
+    aliasSequencer = new AliasSequencer(context, state, loop);
     acceptedAliasCount =
         context
             .getMetrics()
@@ -237,7 +240,9 @@ public final class LabelService {
           () ->
               "Send the later aliases again, without a watermark, and run `labeljoin sources resume` for each source");
     }
-    CompletableFuture<?> appended = appendEntries(encodeAliases(batch.aliases()), 0, Times.NONE);
+    byte[] entries = encodeAliases(batch.aliases());
+    CompletableFuture<?> appended =
+        aliasSequencer.appendInOrder(batch.aliases(), () -> appendEntries(entries, 0, Times.NONE));
     if (watermark != Times.NONE) {
       SourceProtocol.AliasWatermark report = new SourceProtocol.AliasWatermark(watermark);
       appended = appended.thenCompose(_ -> callController(SourceProtocol.ALIAS_WATERMARK, report));
