@@ -118,6 +118,8 @@ By ID. The sections after this one have the earlier releases' bugs.
 - [restore-3: a paused scorer ran `erase` after its deadline](0.4.1/restore-3-erase-after-its-deadline.md)
 - [restore-4: two `nodes replace` at once retired two coordinators](0.4.1/restore-4-two-replacements-at-once.md)
 - [restore-5: a backup under a held clock was pruned within `--keep`](0.4.1/restore-5-backup-under-a-held-clock.md)
+- [review-11: a gap in the cuts rebuilt the aggregates](0.4.1/review-11-restore-builds-the-aggregates-twice.md)
+- [review-12: `declare-data-lost` succeeded without giving up a lost partition](0.4.1/review-12-declaration-skips-a-partition.md)
 - [seals-1: a version that scorers had served was postponed](0.4.1/seals-1-served-version-is-postponed.md)
 - [skew-1: one busy hour made an established merchant new, and halved its scores](0.4.1/skew-1-established-merchant-taken-for-new.md)
 - [skew-2: a segment without exploration was approved in full after `retention`](0.4.1/skew-2-unmeasured-segment-is-forgotten.md)

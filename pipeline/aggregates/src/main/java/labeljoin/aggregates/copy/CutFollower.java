@@ -187,7 +187,7 @@ final class CutFollower {
       return;
     }
     loop.onComplete(
-        cuts.readSummary(targetCut),
+        readTargetCut(targetCut),
         cut -> startRange(oldest, cut),
         failure -> {
           if (failure.getCode() == ErrorCode.EXPIRED && appliedCut > 0) {
@@ -196,6 +196,19 @@ final class CutFollower {
             scheduleRetry(this::continueRanges);
           }
         });
+  }
+
+  /** A restore may have skipped {@code number}. The join refuses a range that has expired. */
+  private CompletableFuture<CutSummary> readTargetCut(long number) {
+    long newestCut = joinedCut;
+    return cuts.readSummary(number)
+        .exceptionallyCompose(
+            failure ->
+                number < newestCut
+                        && ServiceException.unwrap(failure) instanceof ServiceException cause
+                        && cause.getCode() == ErrorCode.EXPIRED
+                    ? cuts.readSummary(newestCut)
+                    : CompletableFuture.failedFuture(failure));
   }
 
   /**

@@ -128,6 +128,19 @@ class PartitionStorePropertyTest {
   }
 
   @TestFactory
+  Stream<DynamicTest> everyQueryMatchesTheNaiveJoinWhileTheConfigurationChangesWithColdStorage() {
+    return createSeededTests(
+        8,
+        15,
+        seed -> {
+          RandomRun run = new RandomRun(seed);
+          run.changesConfig = true;
+          run.fixture.enableColdStorage(TICK);
+          run.runCuts();
+        });
+  }
+
+  @TestFactory
   Stream<DynamicTest> everyQueryMatchesTheNaiveJoinWhileExpiryIsSuspended() {
     return createSeededTests(
         6,

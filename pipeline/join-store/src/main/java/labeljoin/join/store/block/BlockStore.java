@@ -66,6 +66,7 @@ public final class BlockStore {
   /** Keeps its parsed header for the next look-up: the rows of a retried batch share a block. */
   private @Nullable SealedBlock lastFoundBlock;
 
+  private Predicate<BlockFile> isErasureDue = _ -> false;
   private Predicate<BlockFile> mustBeLocal = _ -> false;
   private long droppedTime;
   private long droppedCut;
@@ -232,7 +233,7 @@ public final class BlockStore {
 
   /** Does one step of moving a file to or from the bucket; returns false if there is none now. */
   public boolean advanceTransfer(long appliedCut) {
-    return tiering != null && tiering.advanceTransfer(appliedCut, mustBeLocal);
+    return tiering != null && tiering.advanceTransfer(appliedCut, isErasureDue, mustBeLocal);
   }
 
   private @Nullable BlockFile findFile(long id) {
@@ -342,7 +343,7 @@ public final class BlockStore {
    *     request ids of those from {@code time} on
    */
   public void eraseRecords(long time, long stopTime, long cut) {
-    Predicate<BlockFile> isErasureDue =
+    isErasureDue =
         file -> {
           Extent extent = file.getSummary().extent();
           long delayMillis =
@@ -352,7 +353,12 @@ public final class BlockStore {
           return extent.maxCut() <= cut
               && file.getOldestRecordTime(extent) < Math.max(stopTime, time - delayMillis);
         };
-    mustBeLocal = isErasureDue.or(file -> time < stopTime && spansTime(file, stopTime));
+    // It must hold for a file if it does for a part of that, or a split would upload the part
+    // again.
+    mustBeLocal =
+        file ->
+            file.getOldestRecordTime(file.getSummary().extent()) < stopTime
+                || (time < stopTime && spansTime(file, stopTime));
     long threshold = Math.max(time, stopTime);
     replacedUploads.removeIf(
         upload ->

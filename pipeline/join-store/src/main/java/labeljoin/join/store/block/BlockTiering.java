@@ -84,13 +84,14 @@ final class BlockTiering {
   }
 
   /** Does the next step that need not wait; returns whether there was one. */
-  boolean advanceTransfer(long appliedCut, Predicate<BlockFile> mustBeLocal) {
+  boolean advanceTransfer(
+      long appliedCut, Predicate<BlockFile> isErasureDue, Predicate<BlockFile> mustBeLocal) {
     if (appliedCut < resumeCut || (part != null && !part.isDone())) {
       return false;
     }
     Transfer current = transfer;
     if (current == null) {
-      transfer = chooseTransfer(appliedCut, mustBeLocal);
+      transfer = chooseTransfer(appliedCut, isErasureDue, mustBeLocal);
       resumeCut = transfer == null ? appliedCut + 1 : appliedCut;
       return transfer != null;
     }
@@ -155,7 +156,8 @@ final class BlockTiering {
     files.invalidateSelection();
   }
 
-  private @Nullable Transfer chooseTransfer(long appliedCut, Predicate<BlockFile> mustBeLocal) {
+  private @Nullable Transfer chooseTransfer(
+      long appliedCut, Predicate<BlockFile> isErasureDue, Predicate<BlockFile> mustBeLocal) {
     for (BlockFile file : files.getRuns()) {
       if (file.isCold()) {
         if (!isExpiringWhole(file, options)
@@ -165,6 +167,7 @@ final class BlockTiering {
           return new Download(file, createLocalFile(), reader);
         }
       } else if (isUploadDue(file)
+          && !isErasureDue.test(file)
           && !mustBeLocal.test(file)
           && files.isReplaceable(file)
           && !files.isMarked(file)) {
