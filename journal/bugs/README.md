@@ -53,6 +53,7 @@ By ID. The sections after this one have the earlier releases' bugs.
 - [D4: a change feed's retry got an empty 200 for examples that had expired](0.4.1/D4-change-feed-skips-expired-examples.md)
 - [D6: a manual watermark passed a rejected Kafka message](0.4.1/D6-manual-watermark-passes-a-hold.md)
 - [disk-1: a disk without space for one checkpoint had no exit](0.4.1/disk-1-no-space-for-a-checkpoint.md)
+- [erasure-14: a later write of an erased id counted in the aggregates (partly open)](0.4.1/erasure-14-discarded-write-counts.md)
 - [estimate-2, training-8: a declined attack took the nowcast to 1, and publishing stopped](0.4.1/estimate-2-declined-attack-stops-publishing.md)
 - [feed-1: false `declined` labels raised the scores 2.4 times](0.4.1/feed-1-false-declines-raise-scores.md)
 - [feeds-1: an acknowledged alias loses to a later, conflicting one (partly open)](0.4.1/feeds-1-later-alias-wins.md)

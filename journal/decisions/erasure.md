@@ -58,6 +58,6 @@ The check in `erasure-check.md` found that the command could report success and 
 | Purge | Once the trainer's checkpoint has passed the cut, and 3/64 of `retention` too, each partition rewrites its files. The trainer's earlier checkpoints are deleted by then |
 
 - The erasures of each 64th of `retention` rewrite every partition's labels and aliases once, and the block files that hold an erased row or were inherited in a split.
-- A large key's `max` and `distinct_count` keep an erased value until it leaves the window. A discarded write counts in aggregates until its cut is applied.
+- A large key's `max` and `distinct_count` keep an erased value until it leaves the window. A discarded write counts in aggregates until its cut is applied, unless [its erasure is recent](../bugs/0.4.1/erasure-14-discarded-write-counts.md).
 
 Another id has an erased id's 64-bit hash with a chance of one in 10^19. For 3/64 of `retention`, a repeated `--feature` selects the same ids again.

@@ -13,6 +13,7 @@ import labeljoin.aggregates.RequestBatch.Section;
 import labeljoin.aggregates.copy.AggregateProtocol.Answers;
 import labeljoin.core.aggregate.Aggregates;
 import labeljoin.core.cluster.ClusterState;
+import labeljoin.core.record.IdHasher;
 import labeljoin.core.runtime.EventLoop;
 import labeljoin.core.runtime.NodeContext;
 import labeljoin.core.runtime.TickBarrier;
@@ -45,6 +46,7 @@ abstract class BatchSender implements Aggregates {
   final ClusterState state;
   final EventLoop loop;
   final LongSupplier tickMicros;
+  final IdHasher idHasher;
 
   private final TickBarrier barrier = new TickBarrier();
   private final Queue<RequestBatch> unsentBatches = new ConcurrentLinkedQueue<>();
@@ -57,6 +59,7 @@ abstract class BatchSender implements Aggregates {
     this.context = context;
     this.state = state;
     this.loop = loop;
+    idHasher = new IdHasher(context.getCluster().idHashKey());
     nextRoundNanos = context.getClock().getMonotonicNanos();
   }
 

@@ -10,8 +10,10 @@ import labeljoin.aggregates.copy.AggregateProtocol.Answers;
 import labeljoin.aggregates.index.AnswerMerger;
 import labeljoin.aggregates.placement.PlacementProtocol;
 import labeljoin.core.aggregate.Aggregates;
+import labeljoin.core.aggregate.RecentErasures;
 import labeljoin.core.aggregate.RequestEncoder;
 import labeljoin.core.aggregate.Series;
+import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.format.ByteReader;
 import labeljoin.core.format.ByteWriter;
 import labeljoin.core.record.PredictionRecord;
@@ -73,6 +75,7 @@ final class RequestBatch implements Aggregates.Batch {
   private final List<PredictionRecord> records = new ArrayList<>();
   private final CompletableFuture<Lease> result = new CompletableFuture<>();
   private final Lease lease;
+  private final @Nullable RecentErasures erasures;
   private final RequestEncoder encoder = new RequestEncoder();
 
   /** For each key of each request in turn: its section, and its position. */
@@ -92,6 +95,7 @@ final class RequestBatch implements Aggregates.Batch {
 
   RequestBatch(BatchSender sender) {
     this.sender = sender;
+    erasures = sender.state.get(StateKeys.RECENT_ERASURES);
     lease = new Lease(sender.context.getClock(), PlacementProtocol.LEASE_MILLIS);
     routing = sender.getRouting();
     sectionsBySlot = new Section[routing.slots().size()];
@@ -103,8 +107,13 @@ final class RequestBatch implements Aggregates.Batch {
     routeRecord(record);
   }
 
+  /** A write of an erased id goes to no copy, and so gets no values. */
   private void routeRecord(PredictionRecord record) {
-    for (int index = 0; index < routing.targets().size(); index++) {
+    boolean isErased =
+        erasures != null
+            && erasures.containsHash(
+                sender.idHasher.hash(record.requestId, 0, record.requestIdLength));
+    for (int index = 0; index < routing.targets().size() && !isErased; index++) {
       Routing.Target target = routing.targets().get(index);
       for (Series series : target.allSeries()) {
         long position = encoder.prepareRequest(series, record);

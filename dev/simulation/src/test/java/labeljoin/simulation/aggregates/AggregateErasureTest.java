@@ -7,10 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.base.Preconditions;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
+import labeljoin.core.aggregate.RecentErasures;
 import labeljoin.core.runtime.Endpoint;
 import labeljoin.node.erasure.ErasureProtocol;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Rule 18: a later write of an erased id is discarded, so no aggregate counts it. */
@@ -23,9 +27,12 @@ class AggregateErasureTest {
   void eraseOneOfTwoPayments() {
     scorePayment("kept", "c", 0);
     scorePayment(ERASED_ID, "c", 0);
+    eraseIds(List.of(ERASED_ID));
+  }
+
+  private void eraseIds(List<String> requestIds) {
     ErasureProtocol.Status status =
-        callController(
-            ErasureProtocol.START, new ErasureProtocol.Selection(null, List.of(ERASED_ID)));
+        callController(ErasureProtocol.START, new ErasureProtocol.Selection(null, requestIds));
     for (int count = 0; count < 300 && status.state() == ErasureProtocol.State.RUNNING; count++) {
       fixture.simulator.runForMillis(100);
       status =
@@ -35,10 +42,6 @@ class AggregateErasureTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "erasure-14: only the join knows the erased ids, and the copies store a request first",
-      withExceptions = AssertionError.class)
   void aDiscardedWriteDoesNotCountBeforeItsCutIsApplied() {
     scorePayment(ERASED_ID, "d", 0);
 
@@ -46,7 +49,40 @@ class AggregateErasureTest {
   }
 
   @Test
-  void noDiscardedWriteCountsOnceItsCutIsApplied() {
+  void aDiscardedWriteDoesNotCountAfterALaterErasureAndARestart() {
+    eraseIds(List.of("other"));
+    fixture.simulator.getMachines().forEach(machine -> fixture.cluster.start(machine.getId()));
+    fixture.waitUntilReplicated();
+    fixture.simulator.runForMillis(10_000);
+    eraseIds(List.of("third"));
+    scorePayment(ERASED_ID, "d", 0);
+
+    assertThat(probeAggregates("d")).containsEntry("card_count", 0.0);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "erasure-14: only the join knows all erased ids, and the copies store a request first",
+      withExceptions = AssertionError.class)
+  void aDiscardedWriteOfAnEarlierErasureDoesNotCountBeforeItsCutIsApplied() {
+    displaceRecentErasures();
+    scorePayment(ERASED_ID, "d", 0);
+
+    assertThat(probeAggregates("d")).containsEntry("card_count", 0.0);
+  }
+
+  private void displaceRecentErasures() {
+    eraseIds(
+        IntStream.range(0, RecentErasures.MAX_ID_COUNT).mapToObj(index -> "x" + index).toList());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noDiscardedWriteCountsOnceItsCutIsApplied(boolean isRecent) {
+    if (!isRecent) {
+      displaceRecentErasures();
+    }
     for (int attempt = 0; attempt < 3; attempt++) {
       scorePayment(ERASED_ID, "c", attempt);
       scorePayment(ERASED_ID, "d", 0);

@@ -328,6 +328,21 @@ class ErasureTest {
         .isEqualTo(isFinalized);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void recentErasuresArePublishedOnlyAfterTheUpgrade(boolean isFinalized) {
+    fixture =
+        isFinalized
+            ? new TrainingFixture(3, 3, CONFIG_YAML)
+            : TrainingFixture.createUnfinalized(3, 3, CONFIG_YAML);
+    score("pay", fixture.simulator.getEventTime(), MARKER, 0);
+
+    assertThat(waitForJob(startErasure()).state()).isEqualTo(ErasureProtocol.State.DONE);
+
+    assertThat(fixture.cluster.getNode("n1").state().get(StateKeys.RECENT_ERASURES) != null)
+        .isEqualTo(isFinalized);
+  }
+
   /** The erasure is in the same round as the loss, which has only the other card. */
   @Test
   void aLostPartitionHidesNoErasureOfAnIntactOneFromTraining() {

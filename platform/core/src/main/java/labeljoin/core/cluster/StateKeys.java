@@ -1,5 +1,6 @@
 package labeljoin.core.cluster;
 
+import labeljoin.core.aggregate.RecentErasures;
 import labeljoin.core.config.Role;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.cut.WatermarkGenerations;
@@ -96,6 +97,10 @@ public final class StateKeys {
   /** Absent until the join has lost predictions. Published by {@code join}. */
   public static final StateKey<LostRange.History> LOST_RANGES =
       new StateKey<>("lost-ranges", LostRange.History.class, false).withReceiverRoles(Role.TRAINER);
+
+  /** Absent until the first erasure after {@code upgrade finalize}. Published by {@code node}. */
+  public static final StateKey<RecentErasures> RECENT_ERASURES =
+      new StateKey<>("recent-erasures", RecentErasures.class, true).withReceiverRoles(Role.SCORER);
 
   private StateKeys() {}
 }

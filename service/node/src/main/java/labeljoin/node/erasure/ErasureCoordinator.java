@@ -1,6 +1,7 @@
 package labeljoin.node.erasure;
 
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -12,17 +13,21 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import labeljoin.aggregates.placement.SlotMover;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
+import labeljoin.core.aggregate.RecentErasures;
 import labeljoin.core.cluster.ControllerTerm;
 import labeljoin.core.cluster.Membership;
+import labeljoin.core.cluster.ProtocolVersions;
 import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.cluster.TimedCommand;
 import labeljoin.core.config.Role;
 import labeljoin.core.cut.Cuts;
 import labeljoin.core.format.Envelope;
 import labeljoin.core.join.JoinReader;
+import labeljoin.core.record.IdHasher;
 import labeljoin.core.runtime.Endpoint;
 import labeljoin.core.runtime.EventLoop;
 import labeljoin.core.runtime.RetryPolicy;
@@ -46,6 +51,8 @@ public final class ErasureCoordinator {
 
   private static final String KEY_PREFIX = "erasure.";
   private static final String PROGRESS_KEY = KEY_PREFIX + "progress";
+  private static final String RECENT_HASHES_KEY = KEY_PREFIX + "recent-hashes";
+  private static final Envelope RECENT_HASHES_ENVELOPE = new Envelope("LJEH", 1);
   private static final String JOB_KEY_PREFIX = KEY_PREFIX + "job.";
   private static final Envelope PROGRESS_ENVELOPE = new Envelope("LJEG", 1);
   private static final Envelope JOB_ENVELOPE = new Envelope("LJEJ", 1);
@@ -61,6 +68,9 @@ public final class ErasureCoordinator {
   private static final long ENDED_JOB_MILLIS = 600_000;
 
   private record Progress(long lastJobId, long erasureCut) {}
+
+  /** Those of {@link RecentErasures}, oldest first. */
+  private record RecentHashes(long[] idHashes) {}
 
   /**
    * A stored job.
@@ -94,6 +104,7 @@ public final class ErasureCoordinator {
   private Progress progress = new Progress(RESTORE_JOB_ID, 0);
   private final ArrayDeque<Runnable> readySteps = new ArrayDeque<>();
   private final Map<Long, String> waitReasonsByJobId = new HashMap<>();
+  private long[] recentHashes = {};
   private boolean isBusy;
   private int scorerIndex;
 
@@ -136,6 +147,9 @@ public final class ErasureCoordinator {
         (key, value) -> {
           if (key.equals(PROGRESS_KEY)) {
             progress = PROGRESS_ENVELOPE.decode(value, Progress.class);
+          } else if (key.equals(RECENT_HASHES_KEY)) {
+            recentHashes = RECENT_HASHES_ENVELOPE.decode(value, RecentHashes.class).idHashes;
+            term.publish(StateKeys.RECENT_ERASURES, RecentErasures.sortHashes(recentHashes));
           } else {
             acceptJob(JOB_ENVELOPE.decode(value, Job.class));
           }
@@ -248,12 +262,31 @@ public final class ErasureCoordinator {
   private void commitErasureCut(Job job, long cut) {
     progress = new Progress(progress.lastJobId, cut);
     loop.onComplete(
-        commitJob(job),
+        CompletableFuture.allOf(commitJob(job), commitRecentHashes(job.getRequestIds())),
         _ -> {
           term.publish(StateKeys.ERASURE_CUT, cut);
           awaitAggregates(job, cut);
         },
         _ -> {});
+  }
+
+  private CompletableFuture<?> commitRecentHashes(List<String> requestIds) {
+    if (requestIds.isEmpty() || term.getProtocolVersion() < ProtocolVersions.RELEASE_0_4_1) {
+      return CompletableFuture.completedFuture(true);
+    }
+    IdHasher hasher = new IdHasher(term.getContext().getCluster().idHashKey());
+    LongStream added =
+        requestIds.stream()
+            .skip(Math.max(0, requestIds.size() - RecentErasures.MAX_ID_COUNT))
+            .mapToLong(hasher::hash);
+    long[] all = LongStream.concat(Arrays.stream(recentHashes), added).distinct().toArray();
+    long[] kept =
+        Arrays.copyOfRange(all, Math.max(0, all.length - RecentErasures.MAX_ID_COUNT), all.length);
+    recentHashes = kept;
+    return term.write(
+            Map.of(RECENT_HASHES_KEY, RECENT_HASHES_ENVELOPE.encode(new RecentHashes(kept))),
+            Set.of())
+        .thenRun(() -> term.publish(StateKeys.RECENT_ERASURES, RecentErasures.sortHashes(kept)));
   }
 
   private void awaitAggregates(Job job, long cut) {
