@@ -135,7 +135,7 @@ class ErasureTest {
     fixture.waitForVersions(2, TrainingFixture.TIMEOUT_MILLIS);
   }
 
-  private enum NodeState {
+  enum NodeState {
     BUSY,
     IDLE,
     DRAINED,
