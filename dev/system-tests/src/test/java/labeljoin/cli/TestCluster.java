@@ -14,6 +14,9 @@ import labeljoin.server.runtime.LoopbackPorts;
  * deletes it.
  */
 public final class TestCluster implements AutoCloseable {
+  /** An empty value selects the product's default. */
+  public static final String DEFAULT_DEADLINE_OPTION = "-Dlabeljoin.aggregates.deadlineMillis=";
+
   private static final List<String> JAVA_OPTIONS =
       List.of(
           "-Xmx512m",
@@ -22,7 +25,7 @@ public final class TestCluster implements AutoCloseable {
           "-Dio.netty.leakDetection.level=simple",
           "-Dio.netty.leakDetection.samplingInterval=8",
           // No test asserts a speed, so a slow machine must not make an aggregate missing.
-          "-Dlabeljoin.aggregates.deadlineMillis=10000",
+          DEFAULT_DEADLINE_OPTION + 10_000,
           "-Dlabeljoin.warmup=false");
 
   private final Path directory;
