@@ -50,6 +50,7 @@ By ID. The sections after this one have the earlier releases' bugs.
 - [core2-7: a congested link to the controller's node stops the join (open)](0.4.1/core2-7-congested-controller-stops-the-join.md)
 - [core3-1: when a partition ended, an old request got the previous policy's decision](0.4.1/core3-1-old-request-gets-previous-policy.md)
 - [core3-2: `policy set` succeeded although two of three scorers could not learn of it](0.4.1/core3-2-policy-passes-undelivered-scorers.md)
+- [core4-1: a pushed version hid a missing policy](0.4.1/core4-1-pushed-version-hides-a-policy.md)
 - [D4: a change feed's retry got an empty 200 for examples that had expired](0.4.1/D4-change-feed-skips-expired-examples.md)
 - [D6: a manual watermark passed a rejected Kafka message](0.4.1/D6-manual-watermark-passes-a-hold.md)
 - [disk-1: a disk without space for one checkpoint had no exit](0.4.1/disk-1-no-space-for-a-checkpoint.md)

@@ -13,3 +13,4 @@
 
 - **Tests.** `StalePolicyTest`: both one-way cases with three scorers, and the withdrawal, failed before. `DeliveryScenarioTest` killed the controller 2 ms after the commit, by when it used to have announced; it now waits for that announcement.
 - **Cost.** One more round trip for each policy or retirement. A new message, and a value on tmpfs, only after `upgrade finalize`. If the controller dies between notice and announcement, old requests after that time get 503 until the next one starts.
+- **On processes.** With one and with two groups, 0.4.0 gave 627 and 96 wrong decisions among about 3,000 retries. This build gave none in two runs each.

@@ -293,7 +293,7 @@ class PolicyScenarioTest {
     return Objects.requireNonNull(cluster.getNode(cluster.getScorerIds().getFirst()).scorer());
   }
 
-  private static ModelAdmin createModelAdmin(SimulatedScorer scorer) {
+  static ModelAdmin createModelAdmin(SimulatedScorer scorer) {
     NodeServices services = scorer.services();
     return new ModelAdmin(
         services.context(), services.state(), services.cuts(), services.join(), services.archive());

@@ -1,5 +1,6 @@
 package labeljoin.simulation;
 
+import static labeljoin.simulation.PolicyScenarioTest.createModelAdmin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -13,6 +14,7 @@ import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.format.Envelope;
 import labeljoin.core.record.Policy;
 import labeljoin.core.record.PredictionRecord;
+import labeljoin.learning.serving.ServingProtocol;
 import labeljoin.scoring.ScoreResult;
 import labeljoin.testkit.SimulatedMachine;
 import labeljoin.testkit.Simulator;
@@ -41,15 +43,7 @@ class StalePolicyTest {
   void throughAPartitionAndItsEnd(int nodeCount, boolean isOneWay, long seed) {
     Scenario scenario = new Scenario(seed, nodeCount);
     Simulator simulator = scenario.simulator;
-    List<String> groupIds =
-        scenario
-            .cluster
-            .getNode("n1")
-            .state()
-            .get(StateKeys.REPLICA_GROUPS)
-            .groups()
-            .getFirst()
-            .nodeIds();
+    List<String> groupIds = listFirstGroup(scenario);
     List<String> separatedIds = nodeCount == 9 ? groupIds.subList(1, 3) : groupIds;
     String connectedId =
         scenario.cluster.getScorerIds().stream()
@@ -70,11 +64,7 @@ class StalePolicyTest {
     simulator.runForMillis(new SplittableRandom(seed).nextInt(300, 800));
     var _ = setPolicy(scenario, connectedId);
     simulator.runForMillis(4000);
-    PredictionRecord payment =
-        new PredictionRecord(simulator.getCluster().config().initialSchema());
-    payment.setRequestId("old");
-    payment.setMerchantId("m0");
-    payment.eventTime = simulator.getEventTime();
+    PredictionRecord payment = createPayment(simulator);
     simulator.runForMillis(HORIZON_MILLIS + 10);
 
     List<CompletableFuture<ScoreResult>> replies = new ArrayList<>();
@@ -106,6 +96,52 @@ class StalePolicyTest {
         .filteredOn(reply -> !reply.isCompletedExceptionally())
         .extracting(CompletableFuture::resultNow)
         .containsOnly(expected);
+  }
+
+  /** The two scorers are down for the controller, so they get no notice. */
+  @ParameterizedTest
+  @CsvSource({"1, false", "2, false", "3, true", "4, true"})
+  void aVersionThatAPeerPushesProvesNothingOfTheSchema(long seed, boolean restarts) {
+    Scenario scenario = new Scenario(seed, 15);
+    Simulator simulator = scenario.simulator;
+    List<String> groupIds = listFirstGroup(scenario);
+    List<String> separatedIds = groupIds.subList(1, 3);
+    scenario.waitForNewModel();
+    int earlierVersion = scenario.cluster.readStatus().modelVersion();
+    scenario.waitForNewModel();
+    scenario.cluster.callUntilAvailable(scorer -> createModelAdmin(scorer).pause());
+    simulator.runForMillis(3000);
+    for (SimulatedMachine other :
+        scenario.listMachines(node -> !separatedIds.contains(node.id()))) {
+      separatedIds.forEach(id -> simulator.getNetwork().blockCalls(id, other.getId()));
+    }
+    simulator.runForMillis(4000);
+    CompletableFuture<?> change = setPolicy(scenario, groupIds.getFirst());
+    simulator.runForMillis(4000);
+    assertThat(change).isCompleted().isNotCompletedExceptionally();
+    PredictionRecord payment = createPayment(simulator);
+    // They have that model's files, which they could not fetch.
+    var _ =
+        scenario.cluster.call(
+            groupIds.getFirst(),
+            20_000,
+            scorer -> createModelAdmin(scorer).rollback(earlierVersion));
+    simulator.runForMillis(HORIZON_MILLIS + 10);
+    if (restarts) {
+      for (String separatedId : separatedIds) {
+        simulator.getMachine(separatedId).kill();
+        scenario.cluster.start(separatedId);
+      }
+      simulator.runForMillis(5000);
+    }
+
+    CompletableFuture<ScoreResult> reply =
+        scenario.cluster.call(
+            separatedIds.getFirst(), 5000, scorer -> scorer.batchScorer().score(payment));
+    simulator.runForMillis(5000);
+
+    assertThat(reply).isCompletedExceptionally();
+    assertThat(reply.exceptionNow()).hasMessageContaining("may lack model versions");
   }
 
   @Test
@@ -144,6 +180,28 @@ class StalePolicyTest {
     assertThat(simulator.getNetwork().getRequestCounts())
         .isNotEmpty()
         .doesNotContainKey(DeliveryPoll.NOTIFY_SCHEMA_CHANGE.name());
+    assertThat(cluster.getNode("n1").state().get(ServingProtocol.SCHEDULE).schemaPosition())
+        .isNull();
+  }
+
+  private static List<String> listFirstGroup(Scenario scenario) {
+    return scenario
+        .cluster
+        .getNode("n1")
+        .state()
+        .get(StateKeys.REPLICA_GROUPS)
+        .groups()
+        .getFirst()
+        .nodeIds();
+  }
+
+  private static PredictionRecord createPayment(Simulator simulator) {
+    PredictionRecord payment =
+        new PredictionRecord(simulator.getCluster().config().initialSchema());
+    payment.setRequestId("old");
+    payment.setMerchantId("m0");
+    payment.eventTime = simulator.getEventTime();
+    return payment;
   }
 
   private static CompletableFuture<?> setPolicy(Scenario scenario, String scorerId) {

@@ -1,9 +1,11 @@
 package labeljoin.learning.serving;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.stream.Stream;
 import labeljoin.core.config.Times;
 import labeljoin.core.model.Manifest;
+import labeljoin.core.record.Schema;
 import labeljoin.core.runtime.ClusterClock;
 import org.jspecify.annotations.Nullable;
 
@@ -11,8 +13,15 @@ import org.jspecify.annotations.Nullable;
  * The successive versions that a current request may select, up to the newest. Of two schedules,
  * the one with the higher newest version supersedes the other. A version changes only if its
  * announcement failed, and then gets a later {@code effective_from}.
+ *
+ * @param schemaPosition the controller's at the announcement; from protocol version 6
  */
-public record ModelSchedule(List<PublishedVersion> versions) {
+public record ModelSchedule(
+    List<PublishedVersion> versions,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable SchemaPosition schemaPosition) {
+  /** A schema with {@code timedChangeCount} has every change that is effective at {@code time}. */
+  public record SchemaPosition(int timedChangeCount, long time) {}
+
   public static final ModelSchedule EMPTY = new ModelSchedule(List.of());
 
   /** The wall time from a version's commit to its {@code effective_from}. */
@@ -26,6 +35,21 @@ public record ModelSchedule(List<PublishedVersion> versions) {
    * effective.
    */
   public static final long FRESHNESS_MILLIS = 1000;
+
+  public ModelSchedule(List<PublishedVersion> versions) {
+    this(versions, null);
+  }
+
+  /**
+   * Returns whether no version that this schedule lacks, and no change that {@code schema} lacks,
+   * is effective at {@code eventTime}. Without a position it can vouch only for the versions.
+   */
+  boolean isCompleteAt(long eventTime, Schema schema) {
+    return eventTime < getNewestEffectiveFrom()
+        && (schemaPosition == null
+            || (eventTime <= schemaPosition.time()
+                && schema.countTimedChanges() >= schemaPosition.timedChangeCount()));
+  }
 
   public @Nullable PublishedVersion getNewest() {
     return versions.isEmpty() ? null : versions.getLast();
@@ -94,7 +118,8 @@ public record ModelSchedule(List<PublishedVersion> versions) {
     while (firstIndex > 0 && versions.get(firstIndex).getEffectiveFrom() > eventTime) {
       firstIndex--;
     }
-    return new ModelSchedule(List.copyOf(versions.subList(firstIndex, versions.size())));
+    return new ModelSchedule(
+        List.copyOf(versions.subList(firstIndex, versions.size())), schemaPosition);
   }
 
   /** Returns whether a release up to 0.3.1 published {@code manifest} at a wrong, future time. */

@@ -240,7 +240,7 @@ final class ScheduleGossip {
     if (eventTime > getMissingChangeTime()) {
       return CompletableFuture.failedFuture(createMissingChangeFailure());
     } else if (eventTime <= completeUntil
-        || (eventTime < schedule.getNewestEffectiveFrom() && hasReportedChanges())) {
+        || (schedule.isCompleteAt(eventTime, state.getSchema()) && hasReportedChanges())) {
       return CompletableFuture.completedFuture(true);
     }
     return loop.submit(

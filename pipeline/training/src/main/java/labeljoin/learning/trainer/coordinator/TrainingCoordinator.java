@@ -126,7 +126,7 @@ public final class TrainingCoordinator implements ControllerModule {
     }
 
     void start() {
-      term.publish(ServingProtocol.SCHEDULE, versions.getSchedule());
+      versions.publishSchedule(versions.getSchedule());
       publisher.resumePublication();
       publishState();
       serveTrainer();

@@ -3,8 +3,11 @@ package labeljoin.learning.trainer.coordinator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import labeljoin.core.cluster.ControllerTerm;
+import labeljoin.core.cluster.ProtocolVersions;
+import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.config.RestorePoint;
 import labeljoin.core.config.Times;
 import labeljoin.core.model.ServedModels;
@@ -146,12 +149,25 @@ final class VersionLedger {
   }
 
   void announce(PublishedVersion version) {
-    term.publish(ServingProtocol.SCHEDULE, dropUnselectable(schedule.append(version)));
+    publishSchedule(dropUnselectable(schedule.append(version)));
   }
 
   /** Stops to deliver the announced version. A scorer that has it keeps it. */
   void retractAnnouncement() {
-    term.publish(ServingProtocol.SCHEDULE, schedule);
+    publishSchedule(schedule);
+  }
+
+  /** A scorer may get {@code published} from a peer, and without the schema. */
+  void publishSchedule(ModelSchedule published) {
+    term.publish(
+        ServingProtocol.SCHEDULE,
+        term.getProtocolVersion() < ProtocolVersions.RELEASE_0_4_1
+            ? published
+            : new ModelSchedule(
+                published.versions(),
+                new ModelSchedule.SchemaPosition(
+                    Objects.requireNonNull(term.get(StateKeys.SCHEMA)).countTimedChanges(),
+                    term.getEventTime())));
   }
 
   /** Commits that the announced {@code version} is final, and then shows it to readers. */
