@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -230,6 +231,11 @@ final class FakeComponents {
     @Override
     public Pages<byte[]> readAggregateChanges(AggregateQuery query) {
       throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<Optional<long[]>> countPredictions(CountQuery query) {
+      return CompletableFuture.completedFuture(Optional.empty());
     }
 
     @Override

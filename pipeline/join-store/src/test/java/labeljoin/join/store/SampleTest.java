@@ -7,14 +7,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.SplittableRandom;
+import labeljoin.core.join.Grouping;
+import labeljoin.core.join.JoinReader.CountQuery;
 import labeljoin.core.join.JoinReader.SampleQuery;
 import labeljoin.core.join.SampledPrediction;
 import labeljoin.core.record.Decisions;
+import labeljoin.core.record.FeatureType;
 import labeljoin.core.record.LabelEvent;
 import labeljoin.core.record.LabelValue;
 import labeljoin.core.record.PredictionRecord;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SampleTest {
   private static final int CUSTOMER = 0;
@@ -90,6 +98,80 @@ class SampleTest {
     assertThat(byBlock.size()).isCloseTo(ROW_COUNT / 5, withinPercentage(7));
     assertThat(sumWeights(byBlock)).isCloseTo(ROW_COUNT, withinPercentage(7));
     assertThat(sumWeights(listFrauds(byBlock))).isCloseTo(fraudCount, withinPercentage(15));
+  }
+
+  /** Splits, erasures, retries, later cuts and, with odd seeds, cold blocks. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void countsEqualThoseOfTheWholeSample(int seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    if (seed % 2 == 1) {
+      fixture.enableColdStorage(2 * DAY);
+    }
+    addTraffic();
+    fixture.splitStore(0, random);
+    List<Object> entries = new ArrayList<>();
+    for (int count = 0; count < 100; count++) {
+      int index = random.nextInt(ROW_COUNT);
+      entries.add(fixture.createRecord("p" + index, ORIGIN + index * MINUTE, 1, 2));
+      entries.add(new StoreFixture.Erasure("p" + random.nextInt(ROW_COUNT)));
+      entries.add(fixture.createRecord("late" + count, ORIGIN + index * MINUTE, 0, 1));
+    }
+    fixture.applyCut(entries);
+    fixture.finishMaintenance(fixture.cut - 1);
+    FeatureType[] types = fixture.schema.getTypes();
+    var grouping = new Grouping(0, List.of(), List.of(1.0, 2.0));
+
+    for (int run = 0; run < 10; run++) {
+      long cut = fixture.cut - run % 2;
+      long fromTime = ORIGIN + random.nextInt(-2000, ROW_COUNT) * MINUTE;
+      long toTime = fromTime + random.nextInt(ROW_COUNT) * MINUTE;
+      var query = new SampleQuery(cut, fromTime, toTime, 4, DAY, List.of(), 1_000_000, 1_000_000);
+      List<SampledPrediction> rows = fixture.readAll(store -> store.readSample(query));
+      long retriedCount =
+          rows.stream()
+              .filter(row -> new PredictionRecord(types).decode(row.record()).attempt == 1)
+              .count();
+
+      assertThat(countPredictions(CountQuery.ofTotal(cut, fromTime, toTime)))
+          .containsExactly(rows.size());
+      assertThat(countPredictions(new CountQuery(cut, fromTime, toTime, grouping, 1_000_000)))
+          .containsExactly(rows.size() - retriedCount, retriedCount, 0);
+    }
+  }
+
+  @Test
+  void aTotalReadsOnlyThePeriodsEndsAndACountAboveItsLimitIsAbandoned() {
+    addTraffic();
+    long toTime = ORIGIN + (ROW_COUNT - 100) * MINUTE;
+    var grouping = new Grouping(0, List.of(), List.of(1.0));
+
+    assertThat(countPredictions(new CountQuery(fixture.cut, ORIGIN, toTime, null, 0)))
+        .containsExactly(ROW_COUNT - 100);
+    assertThat(readCounts(new CountQuery(fixture.cut, ORIGIN, toTime, grouping, 0)))
+        .anyMatch(counts -> counts.length == 0);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "quality-4b: a block that predates a split has no count by partition",
+      withExceptions = AssertionError.class)
+  void aTotalReadsOnlyThePeriodsEndsAfterASplit() {
+    addTraffic();
+    fixture.splitStore(0, new SplittableRandom(1));
+
+    assertThat(readCounts(new CountQuery(fixture.cut, 0, Long.MAX_VALUE, null, 0)))
+        .noneMatch(counts -> counts.length == 0);
+  }
+
+  private List<long[]> readCounts(CountQuery query) {
+    return fixture.readAll(store -> store.countPredictions(query, fixture.schema.getTypes()));
+  }
+
+  private long[] countPredictions(CountQuery query) {
+    long[] sums = new long[query.countGroups()];
+    readCounts(query).forEach(counts -> Arrays.setAll(sums, group -> sums[group] + counts[group]));
+    return sums;
   }
 
   /** Adds a payment a minute, from before the period until after it. */

@@ -1,12 +1,15 @@
 package labeljoin.join.query;
 
+import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.ClusterState;
+import labeljoin.core.cluster.ProtocolVersions;
 import labeljoin.core.config.Times;
 import labeljoin.core.join.AliasConflict;
 import labeljoin.core.join.ChangeFilter;
@@ -102,6 +105,7 @@ public final class JoinClient implements JoinReader {
             computeMinClockTime(),
             Times.NONE,
             null,
+            null,
             null);
     return openScan(ScanType.createForExamples(scan), scan, null);
   }
@@ -122,6 +126,7 @@ public final class JoinClient implements JoinReader {
             filter,
             computeMinClockTime(),
             computeMaxClockTime(),
+            null,
             null,
             null);
     return openScan(ScanType.createForExamples(scan), scan, batch -> batch.getCut(0));
@@ -146,6 +151,38 @@ public final class JoinClient implements JoinReader {
   @Override
   public Pages<SampledPrediction> readSample(SampleQuery query) {
     return openScan(ScanType.SAMPLE, ScanQuery.ofSample(query), null);
+  }
+
+  @Override
+  public CompletableFuture<Optional<long[]>> countPredictions(CountQuery query) {
+    if (state.getProtocolVersion() < ProtocolVersions.RELEASE_0_4_1) {
+      return CompletableFuture.completedFuture(Optional.empty());
+    }
+    var layout = ExampleColumns.Layout.of(state.getSchema(), false);
+    CompletableFuture<Optional<long[]>> result = new CompletableFuture<>();
+    sumCounts(
+        openScan(ScanType.PREDICTION_COUNTS, ScanQuery.ofCount(query, layout), null),
+        new long[query.countGroups()],
+        result);
+    return result;
+  }
+
+  private void sumCounts(
+      Pages<long[]> pages, long[] sums, CompletableFuture<Optional<long[]>> result) {
+    scanLoop.onComplete(
+        pages.readNext(),
+        page -> {
+          if (page.isEmpty()) {
+            result.complete(Optional.of(sums));
+          } else if (page.stream().anyMatch(counts -> counts.length == 0)) {
+            pages.close();
+            result.complete(Optional.empty());
+          } else {
+            page.forEach(counts -> Arrays.setAll(sums, group -> sums[group] + counts[group]));
+            sumCounts(pages, sums, result);
+          }
+        },
+        result::completeExceptionally);
   }
 
   @Override
@@ -187,6 +224,7 @@ public final class JoinClient implements JoinReader {
             Times.NONE,
             Times.NONE,
             null,
+            null,
             null),
         null);
   }
@@ -207,6 +245,7 @@ public final class JoinClient implements JoinReader {
             null,
             Times.NONE,
             Times.NONE,
+            null,
             null,
             null),
         null);

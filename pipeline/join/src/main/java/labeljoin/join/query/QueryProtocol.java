@@ -101,7 +101,9 @@ public final class QueryProtocol {
     ALIAS_CONFLICTS,
     AGGREGATE_CHANGES,
     SAMPLE,
-    MATCHING_IDS;
+    MATCHING_IDS,
+    /** Needs protocol version 6. */
+    PREDICTION_COUNTS;
 
     /** Returns whether API clients start such scans. */
     public boolean isExport() {
@@ -110,7 +112,8 @@ public final class QueryProtocol {
           || this == UNMATCHED_LABELS
           || this == HELD_LABELS
           || this == ALIAS_CONFLICTS
-          || this == SAMPLE;
+          || this == SAMPLE
+          || this == PREDICTION_COUNTS;
     }
   }
 
@@ -127,7 +130,25 @@ public final class QueryProtocol {
       long minClockTime,
       long maxClockTime,
       JoinReader.@Nullable SampleQuery sample,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable FeatureMatch match) {
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable FeatureMatch match,
+      @JsonInclude(JsonInclude.Include.NON_NULL) JoinReader.@Nullable CountQuery count) {
+    static ScanQuery ofCount(JoinReader.CountQuery query, ExampleColumns.Layout layout) {
+      return new ScanQuery(
+          ScanKind.PREDICTION_COUNTS,
+          0,
+          query.cut(),
+          null,
+          null,
+          null,
+          layout,
+          null,
+          Times.NONE,
+          Times.NONE,
+          null,
+          null,
+          query);
+    }
+
     static ScanQuery ofSample(JoinReader.SampleQuery query) {
       return new ScanQuery(
           ScanKind.SAMPLE,
@@ -141,12 +162,25 @@ public final class QueryProtocol {
           Times.NONE,
           Times.NONE,
           query,
+          null,
           null);
     }
 
     public static ScanQuery ofCuts(ScanKind kind, long afterCut, long cut) {
       return new ScanQuery(
-          kind, afterCut, cut, null, null, null, null, null, Times.NONE, Times.NONE, null, null);
+          kind,
+          afterCut,
+          cut,
+          null,
+          null,
+          null,
+          null,
+          null,
+          Times.NONE,
+          Times.NONE,
+          null,
+          null,
+          null);
     }
 
     static ScanQuery ofMatch(FeatureMatch match, long cut, ExampleColumns.Layout layout) {
@@ -162,7 +196,8 @@ public final class QueryProtocol {
           Times.NONE,
           Times.NONE,
           null,
-          match);
+          match,
+          null);
     }
   }
 

@@ -115,6 +115,18 @@ public record ScanType<T>(
           (store, query) -> store.readSample(Objects.requireNonNull(query.sample())),
           SampledPrediction::encode,
           SampledPrediction::decode);
+
+  static final ScanType<long[]> PREDICTION_COUNTS =
+      createForRows(
+          (store, query) ->
+              store.countPredictions(
+                  Objects.requireNonNull(query.count()),
+                  Objects.requireNonNull(query.layout())
+                      .featureTypes()
+                      .toArray(FeatureType[]::new)),
+          (counts, writer) -> ItemCodec.writeBytes(Codec.encode(counts), writer),
+          reader -> Codec.decode(ItemCodec.readBytes(reader), long[].class));
+
   static final ScanType<JoinActivity> ACTIVITY =
       createForRows(
           (store, query) -> store.readActivity(query.afterCut(), query.cut()),
@@ -165,6 +177,7 @@ public record ScanType<T>(
       case HELD_LABELS -> HELD_LABELS;
       case TRAINING_CHANGES -> TRAINING_CHANGES;
       case SAMPLE -> SAMPLE;
+      case PREDICTION_COUNTS -> PREDICTION_COUNTS;
       case MATCHING_IDS -> MATCHING_IDS;
       case ACTIVITY -> ACTIVITY;
       case LABEL_EFFECTS -> LABEL_EFFECTS;

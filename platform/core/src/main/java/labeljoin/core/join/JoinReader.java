@@ -2,6 +2,7 @@ package labeljoin.core.join;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import labeljoin.core.ServiceException;
 import labeljoin.core.aggregate.Declaration;
@@ -10,6 +11,7 @@ import labeljoin.core.aggregate.SeriesKey;
 import labeljoin.core.config.Times;
 import labeljoin.core.record.LabelEvent;
 import labeljoin.core.record.PredictionRecord;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the join, from any node. Thread-safe. Every {@code cut} must be a joined one. Futures
@@ -147,6 +149,26 @@ public interface JoinReader {
       int sampleSize) {}
 
   /**
+   * Selects the predictions in the time range, whatever the frontiers.
+   *
+   * @param grouping null for one group of all. Otherwise every record of the range is read
+   * @param maxScannedCount about the most rows that all partitions together read
+   */
+  record CountQuery(
+      long cut, long fromTime, long toTime, @Nullable Grouping grouping, long maxScannedCount) {
+    private static final long MAX_SCANNED_KEY_COUNT = 64_000_000;
+
+    /** Reads only keys: of the blocks at the range's ends, and of those that predate a split. */
+    public static CountQuery ofTotal(long cut, long fromTime, long toTime) {
+      return new CountQuery(cut, fromTime, toTime, null, MAX_SCANNED_KEY_COUNT);
+    }
+
+    public int countGroups() {
+      return grouping == null ? 1 : grouping.countGroups();
+    }
+  }
+
+  /**
    * Fails with {@code TOO_LARGE} above {@code maxBytes}, which is at most {@link
    * #MAX_HISTORY_BYTES}.
    */
@@ -165,6 +187,12 @@ public interface JoinReader {
 
   /** Returns the sample in no particular order. Two calls may return different samples. */
   Pages<SampledPrediction> readSample(SampleQuery query);
+
+  /**
+   * Returns the number of predictions in each group. It is empty before protocol version 6, or if
+   * it would take more than {@code maxScannedCount} rows.
+   */
+  CompletableFuture<Optional<long[]>> countPredictions(CountQuery query);
 
   Pages<LabelEvent> readUnmatchedLabels(long cut);
 

@@ -1,6 +1,7 @@
 package labeljoin.node.role;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import labeljoin.core.cluster.ClusterState;
@@ -45,6 +46,11 @@ public final class SupervisedJoinReader implements JoinReader {
   @Override
   public Pages<SampledPrediction> readSample(SampleQuery query) {
     return client.openPages(join -> join.readSample(query));
+  }
+
+  @Override
+  public CompletableFuture<Optional<long[]>> countPredictions(CountQuery query) {
+    return client.call(join -> join.countPredictions(query));
   }
 
   @Override

@@ -15,6 +15,7 @@ import labeljoin.core.join.ExampleColumns;
 import labeljoin.core.join.FeatureMatch;
 import labeljoin.core.join.JoinActivity;
 import labeljoin.core.join.JoinReader.AggregateQuery;
+import labeljoin.core.join.JoinReader.CountQuery;
 import labeljoin.core.join.JoinReader.ErasedIds;
 import labeljoin.core.join.JoinReader.ExampleQuery;
 import labeljoin.core.join.JoinReader.History;
@@ -35,6 +36,7 @@ import labeljoin.join.store.OutboxPage;
 import labeljoin.join.store.block.BlockReads;
 import labeljoin.join.store.query.ActivityCursor;
 import labeljoin.join.store.query.AggregateScans;
+import labeljoin.join.store.query.CountCursor;
 import labeljoin.join.store.query.ExampleChangeCursor;
 import labeljoin.join.store.query.ExampleCursor;
 import labeljoin.join.store.query.LabelEffectCursor;
@@ -271,6 +273,12 @@ final class DiskPartitionStore implements PartitionStore {
   public Cursor<SampledPrediction> readSample(SampleQuery query) {
     checkCuts(0, query.cut());
     return new SampleCursor(state, query);
+  }
+
+  @Override
+  public Cursor<long[]> countPredictions(CountQuery query, FeatureType[] types) {
+    checkCuts(0, query.cut());
+    return new CountCursor(state, query, types);
   }
 
   @Override

@@ -241,6 +241,9 @@ public interface PartitionStore extends AutoCloseable {
 
   Cursor<SampledPrediction> readSample(JoinReader.SampleQuery query);
 
+  /** Returns a cursor whose items add up to the result of {@link JoinReader#countPredictions}. */
+  Cursor<long[]> countPredictions(JoinReader.CountQuery query, FeatureType[] types);
+
   Cursor<TrainingChange> readTrainingChanges(TrainingQuery query);
 
   /** Returns a cursor whose items add up to the result. */
