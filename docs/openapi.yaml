@@ -212,7 +212,7 @@ paths:
                   from_time: {$ref: "#/components/schemas/Time"}
                   to_time: {$ref: "#/components/schemas/Time"}
                   label_time: {$ref: "#/components/schemas/Time", description: Labels count up to this time.}
-                  payment_count: {type: integer, description: An estimate if the period was sampled.}
+                  payment_count: {type: integer}
                   unmeasured_share: {type: [number, "null"], description: The share of the payments that the estimates leave out.}
                   reported_fraud_count: {type: integer, description: The sampled fraud labels behind the estimates.}
                   explored_fraud_count: {type: integer, description: Those of them that were explored.}

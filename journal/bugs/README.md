@@ -55,6 +55,7 @@ By ID. The sections after this one have the earlier releases' bugs.
 - [D6: a manual watermark passed a rejected Kafka message](0.4.1/D6-manual-watermark-passes-a-hold.md)
 - [disk-1: a disk without space for one checkpoint had no exit](0.4.1/disk-1-no-space-for-a-checkpoint.md)
 - [erasure-14: a later write of an erased id counted in the aggregates (partly open)](0.4.1/erasure-14-discarded-write-counts.md)
+- [estimate-1 and quality-1: precision and recall missed if the delay depends on features](0.4.1/estimate-1-delay-depends-on-the-risk.md)
 - [estimate-2, training-8: a declined attack took the nowcast to 1, and publishing stopped](0.4.1/estimate-2-declined-attack-stops-publishing.md)
 - [feed-1: false `declined` labels raised the scores 2.4 times](0.4.1/feed-1-false-declines-raise-scores.md)
 - [feeds-1: an acknowledged alias loses to a later, conflicting one (partly open)](0.4.1/feeds-1-later-alias-wins.md)
@@ -99,6 +100,8 @@ By ID. The sections after this one have the earlier releases' bugs.
 - [public-3: an import logged aggregates that contained erased payments](0.4.1/public-3-import-counts-erased-rows.md)
 - [public-5: explanations of deep trees were off by up to 1e10](0.4.1/public-5-deep-tree-explanations.md)
 - [public-7: a local time in a clock change was guessed](0.4.1/public-7-repeated-local-hour.md)
+- [quality-3: a source's closed days biased a week's fraud rate](0.4.1/quality-3-closed-days-bias-the-fraud-rate.md)
+- [quality-4: a sampled report's `payment_count` was an estimate (partly open)](0.4.1/quality-4-payment-count-is-an-estimate.md)
 - [record-1: the example carried another reply than the caller got](0.4.1/record-1-example-has-another-reply.md)
 - [record-2: a policy took effect without the scorers](0.4.1/record-2-policy-takes-effect-without-scorers.md)
 - [record-3: an old request got the previous version](0.4.1/record-3-old-request-gets-previous-version.md)
@@ -160,6 +163,7 @@ By ID. The sections after this one have the earlier releases' bugs.
 - [volume-3: slow copies of aggregates made scores wait for seconds, and fail](0.4.1/volume-3-slow-copies-fail-scores.md)
 - [volume-4: every answer carried a key's tombstones](0.4.1/volume-4-answers-carry-every-tombstone.md)
 - [volume-5: after a latency spike, most values stayed missing](0.4.1/volume-5-window-stays-at-its-minimum.md)
+- [workflow-1: the intervals of a new segment or model missed](0.4.1/workflow-1-intervals-miss-recent-payments.md)
 - [workflow-2: a customer's confirmation of a declined payment collapsed its segment's scores](0.4.1/workflow-2-confirmed-declines-skew-training.md)
 - [workflow-3: `feature_drift` was always on for a large merchant's aggregates](0.4.1/workflow-3-large-merchant-drifts.md)
 - [workflow-4: `cold_start` stayed after an import of chargebacks](0.4.1/workflow-4-cold-start-despite-history.md)

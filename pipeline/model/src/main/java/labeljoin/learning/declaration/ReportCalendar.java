@@ -51,17 +51,6 @@ public record ReportCalendar(List<DayOfWeek> weekdays, List<Integer> holidays) {
     return day * DailyCount.DAY_MILLIS;
   }
 
-  /** Returns how long the closed weekdays delay a label on average. */
-  public long computeMeanWaitMillis() {
-    int waitDayCount = 0;
-    for (DayOfWeek dueDay : DayOfWeek.values()) {
-      for (DayOfWeek day = dueDay; !weekdays.contains(day); day = day.plus(1)) {
-        waitDayCount++;
-      }
-    }
-    return waitDayCount * DailyCount.DAY_MILLIS / DayOfWeek.values().length;
-  }
-
   /** Returns whether the source reports on {@code day}, which counts from the epoch. */
   public boolean isOpen(int day) {
     return weekdays.contains(LocalDate.ofEpochDay(day).getDayOfWeek()) && !holidays.contains(day);

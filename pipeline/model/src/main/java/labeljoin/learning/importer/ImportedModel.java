@@ -24,6 +24,8 @@ public record ImportedModel(byte[] artifact, Map<String, String> notes) {
   /** The note that marks an imported version. Its value is the library's name. */
   public static final String FORMAT_NOTE = "imported_from";
 
+  public static final String SOURCE_HASH_NOTE = "source_sha256";
+
   /** The note of a model that reads merchant features, and so serves with the learner's tables. */
   public static final String TABLES_NOTE = "merchant_tables";
 
@@ -43,7 +45,7 @@ public record ImportedModel(byte[] artifact, Map<String, String> notes) {
       }
       Map<String, String> notes =
           new TreeMap<>(
-              Map.of(FORMAT_NOTE, model.format(), "source_sha256", Sha256.computeHash(file)));
+              Map.of(FORMAT_NOTE, model.format(), SOURCE_HASH_NOTE, Sha256.computeHash(file)));
       if (forest.inputs().stream().anyMatch(input -> input.kind() == Input.Kind.DERIVED_FEATURE)) {
         notes.put(TABLES_NOTE, "learner");
       }

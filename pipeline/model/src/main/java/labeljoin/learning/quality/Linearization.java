@@ -11,27 +11,37 @@ import java.util.stream.IntStream;
  * @param probabilities a guess of each payment's fraud probability
  */
 record Linearization(
-    double value, double[] labelEffects, double[] paymentEffects, double[] probabilities) {
-  Linearization subtract(Linearization other) {
-    IntStream indexes = IntStream.range(0, labelEffects.length);
-    return new Linearization(
-        value - other.value,
-        subtract(labelEffects, other.labelEffects),
-        subtract(paymentEffects, other.paymentEffects),
-        indexes.mapToDouble(i -> (probabilities[i] + other.probabilities[i]) / 2).toArray());
+    Cohort cohort,
+    double value,
+    double[] labelEffects,
+    double[] paymentEffects,
+    double[] probabilities) {
+  Estimate toEstimate() {
+    FraudSum sum = new FraudSum();
+    cohort
+        .streamMeasuredIndexes()
+        .forEach(index -> sum.addPayment(cohort, index, labelEffects[index], probabilities[index]));
+    return sum.createInterval(value, computeSamplingVariance(paymentEffects));
   }
 
-  Estimate toEstimate(Cohort cohort) {
+  /** Returns this figure minus {@code other}, which is of the same payments. */
+  Estimate estimateDifference(Linearization other) {
     FraudSum sum = new FraudSum();
-    double variance = 0;
-    for (int index = 0; index < cohort.getSize(); index++) {
-      if (cohort.isMeasured(index)) {
-        sum.addPayment(cohort, index, labelEffects[index], probabilities[index]);
-        variance +=
-            cohort.getSamplingVariance(index) * paymentEffects[index] * paymentEffects[index];
-      }
+    for (int index : cohort.streamMeasuredIndexes().toArray()) {
+      double probability = (probabilities[index] + other.probabilities[index]) / 2;
+      sum.addDifference(
+          cohort, other.cohort, index, labelEffects[index], other.labelEffects[index], probability);
     }
-    return sum.createInterval(value, variance);
+    return sum.createInterval(
+        value - other.value,
+        computeSamplingVariance(subtract(paymentEffects, other.paymentEffects)));
+  }
+
+  private double computeSamplingVariance(double[] effects) {
+    return cohort
+        .streamMeasuredIndexes()
+        .mapToDouble(index -> cohort.getSamplingVariance(index) * effects[index] * effects[index])
+        .sum();
   }
 
   private static double[] subtract(double[] first, double[] second) {

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 record ModelEvaluation(Cohort cohort, Ranking ranking) {
   /**
    * A threshold has no figures if unmeasured payments have a larger share of the fraud that the
-   * scores expect above it.
+   * scores expect above it. The same holds for payments whose labels are not due.
    */
   static final double MAX_UNMEASURED_SHARE = 0.5;
 
@@ -40,6 +40,11 @@ record ModelEvaluation(Cohort cohort, Ranking ranking) {
     Estimate toEstimate() {
       return frauds.estimateTotal(getRelativeVariance()).multiply(1 / denominator);
     }
+  }
+
+  /** Returns whether the figures of the whole cohort exist. */
+  boolean canEstimate() {
+    return cohort.hasLabels() && cohort.isMostlyDue(_ -> 1) && cohort.isMostlyDue(this::getScore);
   }
 
   Estimate estimateFraudRate() {
@@ -77,7 +82,7 @@ record ModelEvaluation(Cohort cohort, Ranking ranking) {
     }
     double meanLoss = loss;
     Arrays.setAll(paymentEffects, index -> paymentEffects[index] - meanLoss / count);
-    return new Linearization(loss, labelEffects, paymentEffects, ranking.getScores());
+    return new Linearization(cohort, loss, labelEffects, paymentEffects, ranking.getScores());
   }
 
   /**
@@ -129,7 +134,7 @@ record ModelEvaluation(Cohort cohort, Ranking ranking) {
         paymentEffects[index] = (ownShare * precisions[rank] - paymentEffect) / fraudCount;
       }
     }
-    return new Linearization(average, labelEffects, paymentEffects, ranking.getScores());
+    return new Linearization(cohort, average, labelEffects, paymentEffects, ranking.getScores());
   }
 
   List<CalibrationBin> estimateCalibration() {
@@ -167,16 +172,19 @@ record ModelEvaluation(Cohort cohort, Ranking ranking) {
             .toList();
     FraudSum[] missed = sumFraudsAfter(ends, order.reversed());
     ThresholdFigures[] figures = new ThresholdFigures[ends.length];
-    boolean canEstimate = cohort.canEstimate();
+    boolean hasLabels = cohort.hasLabels();
+    boolean canEstimate = canEstimate();
     Ratio caught = new Ratio();
     FraudSum amounts = new FraudSum();
     double scoreSum = 0;
     double unmeasuredScoreSum = 0;
+    double prematureScoreSum = 0;
     int rank = 0;
     for (int position : order) {
       for (; rank < ends[position]; rank++) {
         int index = ranking.getIndex(rank);
         scoreSum += getWeight(index) * getScore(index);
+        prematureScoreSum += cohort.isDue(index) ? 0 : getWeight(index) * getScore(index);
         if (cohort.isMeasured(index)) {
           caught.addPayment(index, 1);
           amounts.addPayment(cohort, index, cohort.getPayment(index).amount(), getScore(index));
@@ -184,7 +192,9 @@ record ModelEvaluation(Cohort cohort, Ranking ranking) {
           unmeasuredScoreSum += getWeight(index) * getScore(index);
         }
       }
-      boolean isKnown = canEstimate && unmeasuredScoreSum <= MAX_UNMEASURED_SHARE * scoreSum;
+      boolean isKnown =
+          hasLabels
+              && Math.max(unmeasuredScoreSum, prematureScoreSum) <= MAX_UNMEASURED_SHARE * scoreSum;
       double variance = caught.getRelativeVariance();
       figures[position] =
           new ThresholdFigures(
@@ -192,7 +202,7 @@ record ModelEvaluation(Cohort cohort, Ranking ranking) {
               thresholds.get(position),
               ranking.getShare(rank),
               isKnown && caught.denominator > 0 ? caught.toEstimate().clamp(0, 1) : null,
-              isKnown && caught.frauds.getValue() + missed[position].getValue() > 0
+              isKnown && canEstimate && caught.frauds.getValue() + missed[position].getValue() > 0
                   ? caught.frauds.estimateShare(missed[position], variance)
                   : null,
               isKnown && hasAmounts ? amounts.estimateTotal(variance) : null);

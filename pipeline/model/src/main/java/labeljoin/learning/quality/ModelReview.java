@@ -21,7 +21,7 @@ public final class ModelReview {
   private static final double MAX_FRAUD_RATE = 0.1;
 
   /** Of the average precision of the served scores. */
-  private static final double MAX_LOST_SHARE = 0.5;
+  public static final double MAX_LOST_SHARE = 0.5;
 
   /** Of the recall that a random order has. */
   private static final double MIN_RECALL_SHARE = 0.75;

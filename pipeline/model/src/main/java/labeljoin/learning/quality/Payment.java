@@ -13,8 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param stopped whether it was labelled {@code declined}, or its chance of approval is unknown
  * @param labelChangeAges the ascending ages at which its label became 1, then 0, and so on
  * @param scores by model; needed only within the period
- * @param featureCodes by feature, from {@link #encodeNumber} or {@link #encodeString}. Needed only
- *     within the period, or if {@code labelChangeAges} is not empty
+ * @param featureCodes by feature, from {@link #encodeNumber} or {@link #encodeString}
  * @param amount not negative
  * @param segmentValue see {@link QualityReport.Segment}
  */
@@ -61,6 +60,11 @@ public record Payment(
     return labelChangeAges.length > 0 && labelChangeAges[0] <= ageMillis && isObserved();
   }
 
+  /** Returns whether its label counts, and is 1. */
+  boolean isReportedFraud() {
+    return isFraudAt(ageMillis) && isObserved();
+  }
+
   boolean isFraudAt(long age) {
     int changeCount = 0;
     while (changeCount < labelChangeAges.length && labelChangeAges[changeCount] <= age) {
@@ -76,6 +80,11 @@ public record Payment(
   /** Returns whether a draw approved it, whatever the caller then did. */
   boolean isExplored() {
     return decision > 0 && decision < 1;
+  }
+
+  /** Returns whether its policy gave it an {@code approve_probability} below 1. */
+  boolean mayBeDeclined() {
+    return Decisions.isPresent(decision) && Decisions.getApproveProbability(decision) < 1;
   }
 
   /** Implements rule 15. */

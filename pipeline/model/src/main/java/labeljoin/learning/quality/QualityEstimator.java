@@ -3,6 +3,7 @@ package labeljoin.learning.quality;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.BinaryOperator;
 import java.util.stream.IntStream;
@@ -19,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  * Estimates models' quality from immature labels with declines, as a pure function of a sample.
  *
  * <p>Each figure is a sum of {@code coefficient · label}, or a smooth function of such sums. So one
- * substitute for the final label serves them all: a reported fraud's {@link DelayCorrection
- * pseudo-label} over its chance of approval.
+ * substitute for the final label serves them all: a reported fraud's {@link Cohort#getFraudCount
+ * weight} for its age, over its chance of approval.
  */
 public final class QualityEstimator {
   /** The intervals hold if from 0 to 3 times as many labels are to come as the prior expects. */
@@ -42,12 +43,22 @@ public final class QualityEstimator {
    * What to estimate.
    *
    * @param modelNames in the order of {@link Payment#scores}; not empty
+   * @param switchAges by model name, the ages at which its scores began to come from another model
    */
   public record Options(
       List<String> modelNames,
       List<Double> declineRates,
       boolean hasSegments,
-      boolean hasAmounts) {}
+      boolean hasAmounts,
+      Map<String, List<Long>> switchAges) {
+    public Options(
+        List<String> modelNames,
+        List<Double> declineRates,
+        boolean hasSegments,
+        boolean hasAmounts) {
+      this(modelNames, declineRates, hasSegments, hasAmounts, Map.of());
+    }
+  }
 
   private final Options options;
 
@@ -56,6 +67,9 @@ public final class QualityEstimator {
 
   /** By model and decline rate. */
   private final List<List<Float>> thresholds = new ArrayList<>();
+
+  /** Whether a cohort had payments whose labels are not due. */
+  private boolean hasImputedLabels;
 
   private QualityEstimator(Options options) {
     this.options = options;
@@ -72,7 +86,7 @@ public final class QualityEstimator {
    */
   public static double[] estimateReportedShares(
       QualitySample sample, QualitySample timedSample, long[] lengthsMillis) {
-    DelayCorrection delays = new DelayCorrection(sample, new Segments(List.of()), 1);
+    DelayCorrection delays = new DelayCorrection(new ClassifiedSample(sample), 1);
     return Arrays.stream(lengthsMillis)
         .mapToDouble(
             length -> {
@@ -96,51 +110,51 @@ public final class QualityEstimator {
   }
 
   private QualityReport createReport(QualitySample sample) {
-    List<Payment> period = sample.period();
-    fitScenarios(sample, new Segments(List.of()));
+    ClassifiedSample classified = new ClassifiedSample(sample);
+    List<ClassifiedPayment> period = classified.getPeriod();
+    fitScenarios(classified);
     List<Ranking> rankings = rankPayments(period);
     for (Ranking ranking : rankings) {
       thresholds.add(options.declineRates().stream().map(ranking::findThreshold).toList());
     }
     Figures total = estimateFigures(period, rankings, /* hasCalibration= */ true);
-    Cohort.Weights weights = scenarios.getFirst();
-    Segments segments = new Segments(options.hasSegments() ? period : List.of());
-    List<Segment> segmentFigures = null;
-    if (options.hasSegments()) {
-      fitScenarios(sample, segments);
-      segmentFigures = estimateSegments(period, segments);
-    }
+    Segments segments = new Segments(options.hasSegments() ? sample.period() : List.of());
+    List<Segment> segmentFigures =
+        options.hasSegments() ? estimateSegments(period, segments) : null;
     return new QualityReport(
         total,
         segmentFigures,
-        QualityNotes.listNotes(period, weights, total, segmentFigures, segments.getOmittedCount()));
+        QualityNotes.listNotes(
+            sample.period(),
+            scenarios.getFirst(),
+            hasImputedLabels,
+            total,
+            segmentFigures,
+            segments.getOmittedCount()));
   }
 
-  /** Replaces the scenarios by those in which each of {@code segments} has its own delays. */
-  private void fitScenarios(QualitySample sample, Segments segments) {
-    List<Payment> period = sample.period();
-    DelayCorrection delays = new DelayCorrection(sample, segments, 1);
-    scenarios.clear();
-    scenarios.add(Cohort.Weights.create(period, delays));
-    if (delays.isDue() && delays.getAssumedShare() >= MIN_ASSUMED_SHARE) {
+  private void fitScenarios(ClassifiedSample sample) {
+    Cohort.Weights weights = Cohort.Weights.create(sample, 1);
+    scenarios.add(weights);
+    if (weights.pools().isDue() && weights.assumedShare() >= MIN_ASSUMED_SHARE) {
       PRIOR_SCALES.stream()
-          .map(scale -> Cohort.Weights.create(period, new DelayCorrection(sample, segments, scale)))
+          .map(scale -> Cohort.Weights.create(sample, scale))
           .filter(Cohort.Weights::hasLabels)
           .forEach(scenarios::add);
     }
   }
 
-  private List<Segment> estimateSegments(List<Payment> period, Segments segments) {
-    List<List<Payment>> members = new ArrayList<>();
+  private List<Segment> estimateSegments(List<ClassifiedPayment> period, Segments segments) {
+    List<List<ClassifiedPayment>> members = new ArrayList<>();
     segments.listValues().forEach(_ -> members.add(new ArrayList<>()));
-    for (Payment payment : period) {
-      int index = segments.findIndex(payment);
+    for (ClassifiedPayment payment : period) {
+      int index = segments.findIndex(payment.payment());
       if (index != Segments.NONE) {
         members.get(index).add(payment);
       }
     }
     List<Segment> result = new ArrayList<>();
-    for (List<Payment> payments : members) {
+    for (List<ClassifiedPayment> payments : members) {
       result.add(
           new Segment(
               segments.listValues().get(result.size()),
@@ -149,20 +163,18 @@ public final class QualityEstimator {
     return result;
   }
 
-  private List<Ranking> rankPayments(List<Payment> payments) {
+  private List<Ranking> rankPayments(List<ClassifiedPayment> members) {
+    List<Payment> payments = members.stream().map(ClassifiedPayment::payment).toList();
     return IntStream.range(0, options.modelNames().size())
         .mapToObj(modelIndex -> new Ranking(payments, modelIndex))
         .toList();
   }
 
   private Figures estimateFigures(
-      List<Payment> payments, List<Ranking> rankings, boolean hasCalibration) {
-    List<Cohort> cohorts =
-        scenarios.stream().map(weights -> new Cohort(payments, weights)).toList();
-    List<Payment> frauds =
-        payments.stream()
-            .filter(payment -> payment.isObserved() && payment.isFraudAt(payment.ageMillis()))
-            .toList();
+      List<ClassifiedPayment> members, List<Ranking> rankings, boolean hasCalibration) {
+    List<Cohort> cohorts = scenarios.stream().map(weights -> new Cohort(members, weights)).toList();
+    List<Payment> payments = members.stream().map(ClassifiedPayment::payment).toList();
+    List<Payment> frauds = payments.stream().filter(Payment::isReportedFraud).toList();
     double count = payments.stream().mapToDouble(Payment::weight).sum();
     return new Figures(
         Math.round(count),
@@ -173,11 +185,12 @@ public final class QualityEstimator {
             / count,
         frauds.size(),
         (int) frauds.stream().filter(Payment::isExplored).count(),
-        cohorts.stream()
-            .filter(Cohort::canEstimate)
-            .map(cohort -> new ModelEvaluation(cohort, rankings.getFirst()).estimateFraudRate())
-            .reduce(Estimate::extendInterval)
-            .orElse(null),
+        cohorts.getFirst().hasLabels() && cohorts.getFirst().isMostlyDue(_ -> 1)
+            ? cohorts.stream()
+                .map(cohort -> new ModelEvaluation(cohort, rankings.getFirst()).estimateFraudRate())
+                .reduce(Estimate::extendInterval)
+                .orElseThrow()
+            : null,
         cohorts.stream()
             .map(cohort -> evaluateModels(cohort, rankings, hasCalibration))
             .reduce((first, other) -> zipLists(first, other, QualityEstimator::extendModel))
@@ -185,36 +198,39 @@ public final class QualityEstimator {
   }
 
   private List<ModelFigures> evaluateModels(
-      Cohort cohort, List<Ranking> rankings, boolean hasCalibration) {
-    boolean canEstimate = cohort.canEstimate();
+      Cohort base, List<Ranking> rankings, boolean hasCalibration) {
     List<ModelFigures> models = new ArrayList<>();
     Linearization firstPrecision = null;
     Linearization firstLoss = null;
     for (int index = 0; index < rankings.size(); index++) {
+      Cohort cohort =
+          base.splitByScore(
+              rankings.get(index),
+              options.switchAges().getOrDefault(options.modelNames().get(index), List.of()));
+      hasImputedLabels |= cohort.hasImputedLabels();
       ModelEvaluation evaluation = new ModelEvaluation(cohort, rankings.get(index));
+      boolean canEstimate = evaluation.canEstimate();
       Linearization precision = canEstimate ? evaluation.linearizeAveragePrecision() : null;
       Linearization loss = canEstimate ? evaluation.linearizeLogLoss() : null;
       models.add(
           new ModelFigures(
               options.modelNames().get(index),
               evaluation.computeMeanScore(),
-              precision == null ? null : precision.toEstimate(cohort).skewUpward().clamp(0, 1),
-              loss == null ? null : loss.toEstimate(cohort).clamp(0, Double.MAX_VALUE),
+              precision == null ? null : precision.toEstimate().skewUpward().clamp(0, 1),
+              loss == null ? null : loss.toEstimate().clamp(0, Double.MAX_VALUE),
               canEstimate ? evaluation.estimateObservedOverExpected() : null,
               precision == null || firstPrecision == null
                   ? null
-                  : precision.subtract(firstPrecision).toEstimate(cohort).clamp(-1, 1),
-              loss == null || firstLoss == null
-                  ? null
-                  : firstLoss.subtract(loss).toEstimate(cohort),
+                  : precision.estimateDifference(firstPrecision).clamp(-1, 1),
+              loss == null || firstLoss == null ? null : firstLoss.estimateDifference(loss),
               evaluation
                   .evaluateThresholds(
                       options.declineRates(), thresholds.get(index), options.hasAmounts())
                   .stream()
                   .map(this::widenRecall)
                   .toList(),
-              canEstimate && hasCalibration ? evaluation.estimateCalibration() : List.of()));
-      if (index == 0 && scenarios.getFirst().delays().getAssumedShare() <= MAX_ASSUMED_SHARE) {
+              cohort.hasLabels() && hasCalibration ? evaluation.estimateCalibration() : List.of()));
+      if (index == 0 && scenarios.getFirst().assumedShare() <= MAX_ASSUMED_SHARE) {
         firstPrecision = precision;
         firstLoss = loss;
       }
@@ -241,7 +257,7 @@ public final class QualityEstimator {
 
   private double mixLateRecall(double recall, double oddsRatio) {
     double lateRecall = oddsRatio * recall / (oddsRatio * recall + 1 - recall);
-    return recall + scenarios.getFirst().delays().getAssumedShare() * (lateRecall - recall);
+    return recall + scenarios.getFirst().assumedShare() * (lateRecall - recall);
   }
 
   private static ModelFigures extendModel(ModelFigures first, ModelFigures other) {

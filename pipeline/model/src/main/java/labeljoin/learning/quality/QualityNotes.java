@@ -25,6 +25,7 @@ final class QualityNotes {
   static List<Note> listNotes(
       List<Payment> period,
       Cohort.Weights weights,
+      boolean hasImputedLabels,
       Figures total,
       @Nullable List<Segment> segments,
       int omittedSegmentCount) {
@@ -34,28 +35,38 @@ final class QualityNotes {
       return notes.notes;
     }
     notes.describeLabels(weights);
+    if (hasImputedLabels) {
+      notes.addNote(
+          Code.LABELS_NOT_DUE,
+          "some payments, such as those of a new segment or a new model, are unlike all whose labels"
+              + " are due. The intervals allow for 0 to %d times their expected fraud, and a figure"
+              + " that is mostly of new ones is null; choose an earlier period",
+          Cohort.MAX_IMPUTATION_FACTOR);
+    }
     notes.describeDeclines(period, weights, total);
-    total.models().forEach(model -> notes.describeThresholds(model, total.fraudRate() != null));
+    boolean hasDeclines = period.stream().anyMatch(payment -> !payment.isObserved());
+    total
+        .models()
+        .forEach(
+            model -> notes.describeThresholds(model, hasDeclines && total.fraudRate() != null));
     if (segments != null && total.fraudRate() != null) {
       notes.describeSegments(segments, omittedSegmentCount);
     }
     if (period.stream().anyMatch(payment -> payment.weight() > 1)) {
       notes.addNote(
-          Code.SAMPLED,
-          "the figures are from a weighted sample of %d payments, and payment_count is an estimate",
-          period.size());
+          Code.SAMPLED, "the figures are from a weighted sample of %d payments", period.size());
     }
     return notes.notes;
   }
 
   private void describeLabels(Cohort.Weights weights) {
-    double assumedShare = weights.delays().getAssumedShare();
-    if (!weights.delays().isDue()) {
+    double assumedShare = weights.assumedShare();
+    if (!weights.pools().isDue()) {
       addNote(
           Code.LABELS_NOT_DUE,
           "under %s of the period's fraud labels are due, so every estimate is null; choose an"
               + " earlier period",
-          formatShare(DelayCorrection.MIN_REPORTED_SHARE));
+          formatShare(DelayCurve.MIN_REPORTED_SHARE));
     } else if (!weights.hasLabels()) {
       addNote(
           Code.NO_FRAUD_REPORTED,
@@ -99,11 +110,11 @@ final class QualityNotes {
     }
   }
 
-  private void describeThresholds(ModelFigures model, boolean hasEstimates) {
+  private void describeThresholds(ModelFigures model, boolean mayBeUnmeasured) {
     List<Double> unmeasuredRates = new ArrayList<>();
     List<Double> missedRates = new ArrayList<>();
     for (ThresholdFigures figures : model.thresholds()) {
-      if (hasEstimates && figures.precision() == null) {
+      if (mayBeUnmeasured && figures.precision() == null) {
         unmeasuredRates.add(figures.declineRate());
       }
       if (Math.abs(figures.declinedShare() / figures.declineRate() - 1) > 0.25) {
@@ -114,7 +125,7 @@ final class QualityNotes {
       addNote(
           Code.UNMEASURED_THRESHOLD,
           "model %s has no estimates at the decline rates %s, since most of the fraud that it"
-              + " expects there is in unmeasured payments",
+              + " expects there is in payments that are unmeasured, or whose labels are not due",
           model.model(),
           unmeasuredRates);
     }

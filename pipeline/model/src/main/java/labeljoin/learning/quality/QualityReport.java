@@ -1,7 +1,10 @@
 package labeljoin.learning.quality;
 
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -17,10 +20,47 @@ public record QualityReport(Figures total, @Nullable List<Segment> segments, Lis
         total, segments, Stream.concat(notes.stream(), further.stream()).toList());
   }
 
+  public QualityReport withPaymentCount(long paymentCount) {
+    return new QualityReport(total.replaceFields(paymentCount, total.models), segments, notes);
+  }
+
+  /** Replaces the segments' payment counts, and sorts them by those. */
+  public QualityReport withSegmentCounts(long[] paymentCounts) {
+    List<Segment> counted = new ArrayList<>();
+    for (Segment segment : Objects.requireNonNull(segments)) {
+      Figures figures = segment.figures;
+      counted.add(
+          new Segment(
+              segment.value, figures.replaceFields(paymentCounts[counted.size()], figures.models)));
+    }
+    counted.sort(Comparator.comparingLong(segment -> -segment.figures.paymentCount));
+    return new QualityReport(total, counted, notes);
+  }
+
+  /** Returns this report without the whole period's gains in average precision. */
+  public QualityReport withoutPrecisionGains() {
+    List<ModelFigures> models =
+        total.models.stream()
+            .map(
+                model ->
+                    new ModelFigures(
+                        model.model,
+                        model.meanScore,
+                        model.averagePrecision,
+                        model.logLoss,
+                        model.observedOverExpected,
+                        null,
+                        model.logLossGain,
+                        model.thresholds,
+                        model.calibration))
+            .toList();
+    return new QualityReport(total.replaceFields(total.paymentCount, models), segments, notes);
+  }
+
   /**
    * The figures of a set of payments.
    *
-   * @param paymentCount an estimate if the period was sampled
+   * @param paymentCount the sum of the sample's weights, until an exact count replaces it
    * @param unmeasuredShare NaN if there is no payment
    * @param reportedFraudCount the sampled fraud labels that the estimates rest on
    * @param exploredFraudCount those of them whose {@code approve_probability} was below 1
@@ -31,7 +71,17 @@ public record QualityReport(Figures total, @Nullable List<Segment> segments, Lis
       int reportedFraudCount,
       int exploredFraudCount,
       @Nullable Estimate fraudRate,
-      List<ModelFigures> models) {}
+      List<ModelFigures> models) {
+    private Figures replaceFields(long newPaymentCount, List<ModelFigures> newModels) {
+      return new Figures(
+          newPaymentCount,
+          unmeasuredShare,
+          reportedFraudCount,
+          exploredFraudCount,
+          fraudRate,
+          newModels);
+    }
+  }
 
   /** {@code value} is a string, a number, a boolean, or null for a missing value. */
   public record Segment(@Nullable Object value, Figures figures) {}

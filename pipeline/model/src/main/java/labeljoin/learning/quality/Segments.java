@@ -6,11 +6,13 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
+import labeljoin.core.join.Grouping;
 import org.jspecify.annotations.Nullable;
 
 /** Numbers the segments of a period by size. A number with many values is divided into deciles. */
-final class Segments {
+public final class Segments {
   static final int MAX_COUNT = 256;
   static final int NONE = -1;
 
@@ -25,7 +27,7 @@ final class Segments {
   private final String[] rangeNames;
   private final int omittedCount;
 
-  Segments(List<Payment> period) {
+  public Segments(List<Payment> period) {
     rangeStarts = findRangeStarts(period);
     rangeNames = new String[rangeStarts.length];
     Arrays.setAll(rangeNames, this::formatRange);
@@ -41,6 +43,32 @@ final class Segments {
       values.add(entry.getKey());
     }
     omittedCount = entries.size() - values.size();
+  }
+
+  /** Returns the grouping that has a group for each segment. */
+  public Grouping createGrouping(int featureIndex) {
+    return rangeStarts.length > 0
+        ? new Grouping(
+            featureIndex, List.of(), Arrays.stream(rangeStarts).map(Number::doubleValue).toList())
+        : new Grouping(
+            featureIndex,
+            values.stream().filter(Objects::nonNull).map(String::valueOf).sorted().toList(),
+            List.of());
+  }
+
+  /**
+   * Returns each segment's element of {@code counts}, which is by group of {@link #createGrouping}.
+   */
+  public long[] selectCounts(Grouping grouping, long[] counts) {
+    List<String> names = List.of(rangeNames);
+    return values.stream()
+        .mapToLong(
+            value ->
+                counts[
+                    value == null || names.isEmpty()
+                        ? grouping.findGroup(value)
+                        : names.indexOf(value.toString())])
+        .toArray();
   }
 
   List<@Nullable Object> listValues() {

@@ -49,18 +49,39 @@ final class CoverageRun {
   CoverageRun(Scenario scenario, long firstSeed, int seedCount) {
     LongStream.range(firstSeed, firstSeed + seedCount)
         .parallel()
-        .forEach(seed -> addCohort(new SimulatedCohort(scenario, seed)));
+        .forEach(
+            seed -> {
+              SimulatedCohort cohort = new SimulatedCohort(scenario, seed);
+              addSample(cohort.sample, SimulatedCohort.OPTIONS, cohort.truths, "slow");
+            });
+  }
+
+  CoverageRun(ChangingCohort.Scenario scenario, long firstSeed, int seedCount) {
+    LongStream.range(firstSeed, firstSeed + seedCount)
+        .parallel()
+        .forEach(
+            seed -> {
+              ChangingCohort cohort = new ChangingCohort(scenario, seed);
+              addSample(
+                  cohort.sample, cohort.createOptions(), cohort.truths, ChangingCohort.MERCHANT);
+            });
   }
 
   public static void main(String[] arguments) {
     System.out.println("scenario;figure;count;truth;estimate;width;coverage;above 0;too low;rmse");
+    long firstSeed = Long.parseLong(arguments[0]);
+    int seedCount = Integer.parseInt(arguments[1]);
+    String pattern = arguments.length < 3 ? ".*" : arguments[2];
     SCENARIOS.stream()
-        .filter(scenario -> arguments.length < 3 || scenario.name().matches(arguments[2]))
+        .filter(scenario -> scenario.name().matches(pattern))
+        .map(
+            scenario -> new CoverageRun(scenario, firstSeed, seedCount).formatRows(scenario.name()))
+        .forEach(System.out::print);
+    ChangingCohort.SCENARIOS.stream()
+        .filter(scenario -> scenario.getName().matches(pattern))
         .map(
             scenario ->
-                new CoverageRun(
-                        scenario, Long.parseLong(arguments[0]), Integer.parseInt(arguments[1]))
-                    .formatRows(scenario.name()))
+                new CoverageRun(scenario, firstSeed, seedCount).formatRows(scenario.getName()))
         .forEach(System.out::print);
   }
 
@@ -84,15 +105,19 @@ final class CoverageRun {
     return rows.toString();
   }
 
-  private void addCohort(SimulatedCohort cohort) {
-    QualityReport report = QualityEstimator.estimateQuality(cohort.sample, SimulatedCohort.OPTIONS);
-    addFigures("", report.total(), cohort.truths);
+  private void addSample(
+      QualitySample sample,
+      QualityEstimator.Options options,
+      List<Truth> truths,
+      String segmentValue) {
+    QualityReport report = QualityEstimator.estimateQuality(sample, options);
+    addFigures("", report.total(), truths);
     for (Segment segment : Objects.requireNonNull(report.segments())) {
-      if ("slow".equals(segment.value())) {
+      if (segmentValue.equals(segment.value())) {
         addFigures(
             "segment ",
             segment.figures(),
-            cohort.truths.stream().filter(truth -> truth.segment().equals("slow")).toList());
+            truths.stream().filter(truth -> truth.segment().equals(segmentValue)).toList());
       }
     }
   }

@@ -10,7 +10,6 @@ import java.util.SplittableRandom;
 import labeljoin.core.config.DelayPrior;
 import labeljoin.core.record.Decisions;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Half of the payments are of a kind whose fraud is reported late. The model declines exactly that
@@ -29,9 +28,6 @@ class DelayInteractionTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "quality-1: the delays are fitted on functions of single features",
-      withExceptions = AssertionError.class)
   void theRecallIncludesLateFraudThatOnlyAnInteractionPredicts() {
     assertThat(estimateRecall(true)).isCloseTo(0.5, within(0.06));
   }
@@ -43,7 +39,8 @@ class DelayInteractionTest {
             drawPayments(PERIOD_DAY_COUNT, 100, hasInteraction),
             SimulatedCohort.WINDOW_MILLIS,
             0,
-            DelayPrior.CARD_PAYMENTS);
+            DelayPrior.CARD_PAYMENTS,
+            List.of());
     var options = new QualityEstimator.Options(List.of("served"), List.of(0.5), true, true);
     QualityReport report = QualityEstimator.estimateQuality(sample, options);
     return report.total().models().getFirst().thresholds().getFirst().recall().estimate();

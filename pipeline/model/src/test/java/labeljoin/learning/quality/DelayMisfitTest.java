@@ -4,20 +4,27 @@ import static labeljoin.learning.quality.SimulatedCohort.DAY_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import labeljoin.core.config.DelayPrior;
 import labeljoin.core.record.Decisions;
+import labeljoin.learning.quality.ChangingCohort.Scenario;
+import labeljoin.learning.quality.CoverageRun.Tally;
 import labeljoin.learning.quality.QualityReport.Figures;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Intervals must contain the final figures although each kind of fraud has its own delays. */
 class DelayMisfitTest {
   private static final int HISTORY_DAY_COUNT = 80;
   private static final int PERIOD_DAY_COUNT = 21;
+  private static final int SEED_COUNT = 2;
+  private static final int FIGURE_COUNT = 54;
 
   private record Truth(Payment payment, boolean isFraud) {}
 
@@ -31,9 +38,6 @@ class DelayMisfitTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "estimate-1: the delay weights are extrapolated to the top of the ranking",
-      withExceptions = AssertionError.class)
   void theIntervalContainsThePrecisionIfTheLargestFraudsAreReportedSooner() {
     assertPrecisionIsInInterval(/* delayDependsOnAmount= */ true);
   }
@@ -44,11 +48,46 @@ class DelayMisfitTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "workflow-1: the youngest payments are pooled with older ones of other segments",
-      withExceptions = AssertionError.class)
   void theIntervalContainsTheFraudRateOfANewMerchant() {
     assertFraudRateIsInInterval(10);
+  }
+
+  static Stream<Scenario> listScenarios() {
+    return ChangingCohort.SCENARIOS.stream();
+  }
+
+  /** {@link CoverageRun} measures each figure's coverage, on more seeds. */
+  @ParameterizedTest
+  @MethodSource("listScenarios")
+  void intervalsCoverTheFinalLabelsAndOnlyAChangeMakesAFigureNull(Scenario scenario) {
+    Collection<Tally> tallies = new CoverageRun(scenario, 0, SEED_COUNT).tallies.values();
+
+    int count = tallies.stream().mapToInt(tally -> tally.count).sum();
+    assertThat(tallies.stream().mapToInt(tally -> tally.coveredCount).sum())
+        .isGreaterThanOrEqualTo(count * 9 / 10);
+    if (scenario.change() == ChangingCohort.Change.NONE) {
+      assertThat(count).isEqualTo(FIGURE_COUNT * SEED_COUNT);
+    }
+  }
+
+  @Test
+  void aModelWhoseLabelsAreNotDueHasNoPrecisionButTheOthersKeepTheirs() {
+    var cohort =
+        new ChangingCohort(
+            new Scenario(
+                ChangingCohort.Change.FIRST_MODEL, 7, ChangingCohort.Delays.ONE_WEEK, 30, 1),
+            0);
+
+    QualityReport report = QualityEstimator.estimateQuality(cohort.sample, cohort.createOptions());
+
+    assertThat(report.total().fraudRate()).isNotNull();
+    assertThat(report.total().models().getFirst().thresholds())
+        .allMatch(figures -> figures.precision() == null);
+    assertThat(report.total().models().getLast().thresholds())
+        .allMatch(figures -> figures.precision() != null);
+    assertThat(report.notes())
+        .extracting(QualityReport.Note::code)
+        .contains(QualityReport.Code.LABELS_NOT_DUE);
   }
 
   @Test
@@ -144,7 +183,8 @@ class DelayMisfitTest {
             earlier,
             SimulatedCohort.WINDOW_MILLIS,
             0,
-            DelayPrior.CARD_PAYMENTS),
+            DelayPrior.CARD_PAYMENTS,
+            List.of()),
         new QualityEstimator.Options(List.of("served"), List.of(0.005), hasSegments, false));
   }
 }

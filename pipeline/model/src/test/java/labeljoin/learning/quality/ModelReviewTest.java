@@ -80,7 +80,8 @@ class ModelReviewTest {
     }
     QualityReport report =
         QualityEstimator.estimateQuality(
-            new QualitySample(payments, List.of(), WINDOW_MILLIS, 0, DelayPrior.CARD_PAYMENTS),
+            new QualitySample(
+                payments, List.of(), WINDOW_MILLIS, 0, DelayPrior.CARD_PAYMENTS, List.of()),
             new QualityEstimator.Options(
                 List.of("served", "new"), List.of(ModelReview.DECLINE_RATE), false, false));
 

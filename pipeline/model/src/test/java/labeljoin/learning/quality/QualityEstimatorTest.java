@@ -300,7 +300,8 @@ class QualityEstimatorTest {
   }
 
   private static QualitySample createSample(List<Payment> period, List<Payment> earlier) {
-    return new QualitySample(period, earlier, WINDOW_MILLIS, 0, DelayPrior.CARD_PAYMENTS);
+    return new QualitySample(
+        period, earlier, WINDOW_MILLIS, 0, DelayPrior.CARD_PAYMENTS, List.of());
   }
 
   private static List<Payment> listPayments(IntFunction<Payment> createPayment) {

@@ -1,7 +1,7 @@
 package labeljoin.learning.quality;
 
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import labeljoin.core.config.DelayPrior;
@@ -69,7 +69,8 @@ final class SimulatedCohort {
             drawPayments(scenario.maxAge, scenario.historyAge, false),
             WINDOW_MILLIS,
             0,
-            DelayPrior.CARD_PAYMENTS);
+            DelayPrior.CARD_PAYMENTS,
+            List.of(3));
   }
 
   static double computeLogLoss(List<Truth> truths, int model) {
@@ -80,13 +81,22 @@ final class SimulatedCohort {
   }
 
   static double computeAveragePrecision(List<Truth> truths, int model) {
+    // The bits of a positive float have its order. The lowest bit of a key is the label.
+    long[] keys =
+        truths.stream()
+            .mapToLong(t -> (long) -Float.floatToIntBits(t.scores[model]) << 1 | (t.fraud ? 1 : 0))
+            .toArray();
+    Arrays.sort(keys);
     double sum = 0;
-    int count = 0;
-    int fraudCount = 0;
-    for (Truth truth :
-        truths.stream().sorted(Comparator.comparingDouble(t -> -t.scores[model])).toList()) {
-      count++;
-      sum += truth.fraud ? (double) ++fraudCount / count : 0;
+    long fraudCount = 0;
+    long tiedFraudCount = 0;
+    for (int count = 1; count <= keys.length; count++) {
+      tiedFraudCount += keys[count - 1] & 1;
+      if (count == keys.length || keys[count] >> 1 != keys[count - 1] >> 1) {
+        fraudCount += tiedFraudCount;
+        sum += (double) tiedFraudCount * fraudCount / count;
+        tiedFraudCount = 0;
+      }
     }
     return sum / fraudCount;
   }
@@ -168,7 +178,7 @@ final class SimulatedCohort {
         : new long[] {age};
   }
 
-  private static double toProbability(double logit) {
+  static double toProbability(double logit) {
     return 1 / (1 + Math.exp(-logit));
   }
 }

@@ -3,9 +3,12 @@ package labeljoin.learning.report;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import labeljoin.core.ServiceException;
+import labeljoin.core.join.Grouping;
 import labeljoin.core.join.SampledPrediction;
 import labeljoin.core.model.Model;
 import labeljoin.core.record.DerivedFeatures;
@@ -18,17 +21,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Scores sampled predictions, and keeps only what the estimator reads. Not thread-safe. */
 final class PaymentDecoder {
-  private static final int NO_FEATURE = -1;
-  private static final int MERCHANT_ID = -2;
+  private static final int NO_FEATURE = -2;
 
   /** Bounds the heap that distinct segment values take. */
   private static final int MAX_SEGMENT_CHAR_COUNT = 16 << 20;
 
   private static final float[] NO_SCORES = {};
-  private static final short[] NO_CODES = {};
 
   private final List<Subject> subjects;
   private final long labelTime;
+  private final Schema schema;
   private final int featureCount;
   private final PredictionRecord[] records = new PredictionRecord[Model.MAX_BATCH_SIZE];
 
@@ -42,7 +44,10 @@ final class PaymentDecoder {
   private final int amountIndex;
   private final Map<String, String> segmentStrings = new HashMap<>();
   private long segmentCharCount;
-  private boolean hasVersionZero;
+
+  /** Of the period's sampled payments. */
+  private final IntSummaryStatistics versions = new IntSummaryStatistics();
+
   private double periodWeight;
   private double underivedWeight;
   private long lastUnderivedTime = Long.MIN_VALUE;
@@ -51,11 +56,14 @@ final class PaymentDecoder {
   PaymentDecoder(Schema schema, QualityQuery query, long labelTime) {
     subjects = query.subjects();
     this.labelTime = labelTime;
+    this.schema = schema;
     featureCount = schema.features().size();
     Arrays.setAll(records, _ -> new PredictionRecord(schema));
     record = records[0];
     segmentIndex =
-        "merchant_id".equals(query.by()) ? MERCHANT_ID : findFeature(schema, "by", query.by());
+        "merchant_id".equals(query.by())
+            ? Grouping.MERCHANT_ID
+            : findFeature(schema, "by", query.by());
     amountIndex = findFeature(schema, "amount_feature", query.amountFeature());
     if (amountIndex != NO_FEATURE
         && List.of(FeatureType.STRING, FeatureType.BOOL).contains(record.getType(amountIndex))) {
@@ -66,9 +74,37 @@ final class PaymentDecoder {
     }
   }
 
+  /** Returns the {@link Grouping#featureIndex} of the query's {@code by}, which it must have. */
+  int getSegmentIndex() {
+    return segmentIndex;
+  }
+
   /** Returns whether version 0 scored a payment of the period. */
   boolean hasVersionZero() {
-    return hasVersionZero;
+    return versions.getMin() == 0;
+  }
+
+  boolean hasSeveralVersions() {
+    return versions.getMin() < versions.getMax();
+  }
+
+  int getFirstVersion() {
+    return versions.getMin();
+  }
+
+  /**
+   * Returns the indexes of the codes of {@code merchant_id} and of the features that are no float.
+   */
+  List<Integer> listCategoryIndexes() {
+    return IntStream.concat(
+            Arrays.stream(schema.listCallerIndexes())
+                .filter(
+                    index ->
+                        !List.of(FeatureType.FLOAT32, FeatureType.FLOAT64)
+                            .contains(schema.features().get(index).type())),
+            IntStream.of(featureCount))
+        .boxed()
+        .toList();
   }
 
   /** Returns about the share of the period's payments that were logged without derived features. */
@@ -91,13 +127,14 @@ final class PaymentDecoder {
     boolean flagged = changeTimes.length > 0;
     float[] scores = inPeriod ? new float[subjects.size()] : NO_SCORES;
     Arrays.fill(scores, record.score);
-    hasVersionZero |= inPeriod && record.modelVersion == 0;
     if (inPeriod) {
+      versions.accept(record.modelVersion);
       pending.add(scores);
       periodWeight += prediction.weight();
       if (DerivedFeatures.areMissing(record)) {
         underivedWeight += prediction.weight();
         lastUnderivedTime = Math.max(lastUnderivedTime, prediction.eventTime());
+        deriveFeatures();
       }
     }
     return new Payment(
@@ -109,7 +146,7 @@ final class PaymentDecoder {
             ? Arrays.stream(changeTimes).map(time -> time - prediction.eventTime()).toArray()
             : changeTimes,
         scores,
-        inPeriod || flagged ? encodeFeatures() : NO_CODES,
+        encodeFeatures(),
         readAmount(),
         inPeriod || flagged ? readSegmentValue() : null);
   }
@@ -126,6 +163,14 @@ final class PaymentDecoder {
       }
     }
     pending.clear();
+  }
+
+  private void deriveFeatures() {
+    for (Subject subject : subjects) {
+      if (subject.derivesFeatures() && subject.model() != null) {
+        subject.model().deriveFeatures(record);
+      }
+    }
   }
 
   /** The last code is that of {@code merchant_id}. */
@@ -152,19 +197,8 @@ final class PaymentDecoder {
   }
 
   private @Nullable Object readSegmentValue() {
-    if (segmentIndex == MERCHANT_ID) {
-      return internString(record.getMerchantId());
-    }
-    if (segmentIndex == NO_FEATURE || !record.isPresent(segmentIndex)) {
-      return null;
-    }
-    return switch (record.getType(segmentIndex)) {
-      case STRING -> internString(record.getString(segmentIndex));
-      case BOOL -> Boolean.valueOf(record.getBits(segmentIndex) != 0);
-      case INT64 -> Long.valueOf(record.getBits(segmentIndex));
-      case FLOAT32 -> Float.valueOf((float) record.getNumber(segmentIndex));
-      case FLOAT64 -> Double.valueOf(record.getNumber(segmentIndex));
-    };
+    Object value = segmentIndex == NO_FEATURE ? null : Grouping.readValue(record, segmentIndex);
+    return value instanceof String string ? internString(string) : value;
   }
 
   private String internString(String value) {

@@ -28,8 +28,19 @@ public record QualityQuery(
    * @param trainedUntil the latest payment that it can have learned from, or {@link Times#NONE}
    * @param imported if true, {@code trainedUntil} is only the time by which the cluster had the
    *     model
+   * @param derivesFeatures whether the model's own tables fill in the merchant features that a
+   *     record lacks. Those tables have the record's own label, and are too new for it
    */
-  public record Subject(String name, @Nullable Model model, long trainedUntil, boolean imported) {
+  public record Subject(
+      String name,
+      @Nullable Model model,
+      long trainedUntil,
+      boolean imported,
+      boolean derivesFeatures) {
     public static final Subject LOGGED = new Subject(SERVED, null, Times.NONE, false);
+
+    public Subject(String name, @Nullable Model model, long trainedUntil, boolean imported) {
+      this(name, model, trainedUntil, imported, false);
+    }
   }
 }

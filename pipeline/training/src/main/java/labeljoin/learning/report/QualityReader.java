@@ -3,16 +3,22 @@ package labeljoin.learning.report;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.config.Times;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.join.DailyCount;
+import labeljoin.core.join.Grouping;
 import labeljoin.core.join.JoinReader;
+import labeljoin.core.join.JoinReader.CountQuery;
 import labeljoin.core.join.Pages;
 import labeljoin.core.join.SampledPrediction;
 import labeljoin.core.record.Decisions;
@@ -20,12 +26,14 @@ import labeljoin.core.record.PredictionRecord;
 import labeljoin.core.record.Schema;
 import labeljoin.learning.declaration.Declarations;
 import labeljoin.learning.declaration.ReportCalendar;
+import labeljoin.learning.quality.ModelReview;
 import labeljoin.learning.quality.Payment;
 import labeljoin.learning.quality.QualityEstimator;
 import labeljoin.learning.quality.QualityReport;
 import labeljoin.learning.quality.QualityReport.Code;
 import labeljoin.learning.quality.QualityReport.Note;
 import labeljoin.learning.quality.QualitySample;
+import labeljoin.learning.quality.Segments;
 import labeljoin.learning.report.QualityQuery.Subject;
 
 /**
@@ -48,7 +56,7 @@ public final class QualityReader {
   /** A row's other columns cost about as much as this many values. */
   private static final int ROW_OVERHEAD = 32;
 
-  /** Of the earlier payments without a fraud label, only the ages are used. */
+  /** Of the earlier payments without a fraud label, only the ages and categories are used. */
   private static final int EARLIER_SAMPLE_SIZE = 10_000;
 
   /** A lower share of payments without merchant features gets no note. */
@@ -90,13 +98,8 @@ public final class QualityReader {
                   ReportCalendar calendar =
                       declarations.calendars().get(config.labelSources().get(index).name());
                   long watermark = watermarks.get(index);
-                  // The delays of older frauds include their waits for an open day. At a time
-                  // without a backlog, the labels are ahead of those delays by the mean wait.
                   return latestTime
-                      - (calendar == null
-                          ? watermark
-                          : calendar.findTimeWithoutBacklog(watermark)
-                              + calendar.computeMeanWaitMillis());
+                      - (calendar == null ? watermark : calendar.findTimeWithoutBacklog(watermark));
                 })
             .toList();
   }
@@ -108,19 +111,83 @@ public final class QualityReader {
 
   /** Throws {@code INVALID_ARGUMENT} if {@code query} names an unsuitable feature. */
   public CompletableFuture<QualityReport> readReport(QualityQuery query) {
+    return readReport(query, _ -> CompletableFuture.completedFuture(List.of()));
+  }
+
+  /**
+   * Also allows for the changes of the served model.
+   *
+   * @param readSwitchTimes returns those that follow a version; see {@link ModelSwitches}
+   */
+  public CompletableFuture<QualityReport> readReport(
+      QualityQuery query, IntFunction<CompletableFuture<List<Long>>> readSwitchTimes) {
     PaymentDecoder decoder = new PaymentDecoder(schema, query, labelTime);
+    return readSample(query, decoder, windowMillis)
+        .thenCompose(
+            sample -> {
+              // The joiners count while this node estimates.
+              CompletableFuture<UnaryOperator<QualityReport>> correction =
+                  countPayments(query, sample, decoder);
+              CompletableFuture<List<Long>> switchTimes =
+                  query.subjects().contains(Subject.LOGGED) && decoder.hasSeveralVersions()
+                      ? readSwitchTimes.apply(decoder.getFirstVersion())
+                      : CompletableFuture.completedFuture(List.of());
+              return switchTimes
+                  .thenApplyAsync(times -> createReport(query, sample, decoder, times), executor)
+                  .thenCombine(correction, (report, correct) -> correct.apply(report));
+            });
+  }
+
+  /** Returns a function that replaces the estimated counts in the report of {@code sample}. */
+  private CompletableFuture<UnaryOperator<QualityReport>> countPayments(
+      QualityQuery query, QualitySample sample, PaymentDecoder decoder) {
+    if (sample.period().stream().allMatch(payment -> payment.weight() == 1)) {
+      return CompletableFuture.completedFuture(UnaryOperator.identity());
+    }
+    CompletableFuture<Optional<long[]>> total =
+        join.countPredictions(CountQuery.ofTotal(cut.number(), query.fromTime(), query.toTime()));
+    return total.thenCombine(
+        query.by() == null
+            ? CompletableFuture.completedFuture(Optional.<long[]>empty())
+            : countSegments(query, new Segments(sample.period()), decoder.getSegmentIndex()),
+        (totalCount, segmentCounts) ->
+            report -> {
+              QualityReport counted = segmentCounts.map(report::withSegmentCounts).orElse(report);
+              return totalCount.map(counts -> counted.withPaymentCount(counts[0])).orElse(counted);
+            });
+  }
+
+  private CompletableFuture<Optional<long[]>> countSegments(
+      QualityQuery query, Segments segments, int featureIndex) {
+    Grouping grouping = segments.createGrouping(featureIndex);
+    return join.countPredictions(
+            new CountQuery(
+                cut.number(),
+                query.fromTime(),
+                query.toTime(),
+                grouping,
+                MAX_SCANNED_VALUE_COUNT / getRowValueCount()))
+        .thenApply(counts -> counts.map(byGroup -> segments.selectCounts(grouping, byGroup)));
+  }
+
+  private QualityReport createReport(
+      QualityQuery query, QualitySample sample, PaymentDecoder decoder, List<Long> switchTimes) {
     var options =
         new QualityEstimator.Options(
             query.subjects().stream().map(Subject::name).toList(),
             query.declineRates(),
             query.by() != null,
-            query.amountFeature() != null);
-    return readSample(query, decoder, windowMillis)
-        .thenApplyAsync(
-            sample ->
-                QualityEstimator.estimateQuality(sample, options)
-                    .withFurtherNotes(listNotes(query, sample, decoder)),
-            executor);
+            query.amountFeature() != null,
+            Map.of(
+                QualityQuery.SERVED, switchTimes.stream().map(time -> labelTime - time).toList()));
+    QualityReport report =
+        QualityEstimator.estimateQuality(sample, options)
+            .withFurtherNotes(listNotes(query, sample, decoder));
+    // Today's merchant features of old payments can alone cost that share of the average precision.
+    return decoder.getUnderivedShare() > ModelReview.MAX_LOST_SHARE
+            && query.subjects().stream().anyMatch(Subject::derivesFeatures)
+        ? report.withoutPrecisionGains()
+        : report;
   }
 
   /** Returns, for each window length, the share of the final fraud labels that the window has. */
@@ -228,7 +295,8 @@ public final class QualityReader {
                     earlier.listPayments(),
                     windowMillis,
                     Math.max(period.lagMillis, earlier.lagMillis),
-                    config.delayPrior()),
+                    config.delayPrior(),
+                    decoder.listCategoryIndexes()),
             executor);
   }
 
@@ -252,11 +320,14 @@ public final class QualityReader {
         notes.add(
             new Note(
                 Code.MISSING_MERCHANT_FEATURES,
-                "model %s reads merchant features, which about %d%% of the payments lack, the last at %s; its figures are of scores without them"
+                "model %s reads merchant features, which about %d%% of the payments lack, the last at %s; its figures are of scores %s"
                     .formatted(
                         subject.name(),
                         Math.round(100 * decoder.getUnderivedShare()),
-                        Times.formatTime(decoder.getLastUnderivedTime()))));
+                        Times.formatTime(decoder.getLastUnderivedTime()),
+                        subject.derivesFeatures()
+                            ? "with the newest ones, if any exist"
+                            : "without them")));
       }
     }
     if (decoder.hasVersionZero() && query.subjects().contains(Subject.LOGGED)) {

@@ -1,5 +1,8 @@
 package labeljoin.learning.trainer;
 
+import static labeljoin.core.model.Manifest.PIN_NOTE;
+import static labeljoin.core.model.Manifest.ROLLBACK_NOTE;
+
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -72,9 +75,6 @@ import org.jspecify.annotations.Nullable;
  * thread, and fail with a {@link ServiceException}.
  */
 public final class ModelAdmin {
-  private static final String ROLLBACK_NOTE = "rollback_of";
-  private static final String PIN_NOTE = "pin_of";
-
   private final TrainerServices services;
   private final EventLoop loop;
   private final TaskScope scope;

@@ -3,13 +3,16 @@ package labeljoin.learning.report;
 import static labeljoin.core.join.DailyCount.DAY_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.lang.reflect.Proxy;
 import java.time.DayOfWeek;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -18,20 +21,27 @@ import labeljoin.core.config.ConfigParser;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.config.Times;
 import labeljoin.core.cut.CutSummary;
+import labeljoin.core.join.Grouping;
 import labeljoin.core.join.JoinReader;
+import labeljoin.core.join.JoinReader.CountQuery;
 import labeljoin.core.join.JoinReader.SampleQuery;
 import labeljoin.core.join.Pages;
 import labeljoin.core.join.SampledPrediction;
 import labeljoin.core.model.Model;
+import labeljoin.core.record.DerivedFeatures;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.learning.declaration.Declarations;
 import labeljoin.learning.declaration.ReportCalendar;
+import labeljoin.learning.quality.Estimate;
+import labeljoin.learning.quality.ModelReview;
 import labeljoin.learning.quality.QualityReport;
 import labeljoin.learning.quality.QualityReport.Code;
 import labeljoin.learning.quality.QualityReport.Note;
+import labeljoin.learning.quality.QualityReport.Segment;
 import labeljoin.learning.report.QualityQuery.Subject;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class QualityReaderTest {
   private static final PipelineConfig CONFIG =
@@ -127,9 +137,42 @@ class QualityReaderTest {
   }
 
   @Test
-  void aDeclaredWeekendDoesNotBiasAShortPeriod() {
+  void aReviewScoresThePaymentsThatLackMerchantFeaturesWithTheModelsTables() {
+    Model model =
+        new Model() {
+          @Override
+          public void deriveFeatures(PredictionRecord record) {
+            Arrays.fill(record.derivedFeatures, 1);
+          }
+
+          @Override
+          public boolean readsDerivedFeatures() {
+            return true;
+          }
+
+          @Override
+          public float score(PredictionRecord record) {
+            return DerivedFeatures.areMissing(record) ? 0.001f : MODEL.score(record);
+          }
+        };
+    QualityReader reader = createReader(100, NOW, NOW, NOW);
+
+    QualityReport logged =
+        readReport(reader, 20, Subject.LOGGED, new Subject("new", model, Times.NONE, false));
+    QualityReport derived =
+        readReport(reader, 20, Subject.LOGGED, new Subject("new", model, Times.NONE, false, true));
+
+    assertThat(ModelReview.listObjections(logged.total())).isNotEmpty();
+    assertThat(ModelReview.listObjections(derived.total())).isEmpty();
+    assertThat(derived.total().models().getLast().averagePrecisionGain()).isNull();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  void aClosedWeekendDoesNotBiasAShortPeriod(boolean isDeclared, boolean hasFixedDelay) {
     ReportCalendar calendar =
         new ReportCalendar(List.of(DayOfWeek.values()).subList(0, 5), List.of());
+    int missCount = 0;
     for (long now = NOW; now < NOW + 7 * DAY_MILLIS; now += DAY_MILLIS) {
       long time = now;
       JoinReader join =
@@ -140,7 +183,10 @@ class QualityReaderTest {
                       1000,
                       time,
                       calendar,
-                      random -> (long) (2 * DAY_MILLIS * random.nextExponential())));
+                      random ->
+                          hasFixedDelay
+                              ? DAY_MILLIS
+                              : (long) (2 * DAY_MILLIS * random.nextExponential())));
       CutSummary cut =
           new CutSummary(1, now, new long[0], new double[0], new long[] {now, now, now});
       QualityReader reader =
@@ -149,7 +195,7 @@ class QualityReaderTest {
               CONFIG,
               CONFIG.initialSchema(),
               cut,
-              Declarations.NONE.withCalendar("issuer", calendar),
+              isDeclared ? Declarations.NONE.withCalendar("issuer", calendar) : Declarations.NONE,
               Runnable::run);
 
       QualityReport report =
@@ -162,7 +208,10 @@ class QualityReaderTest {
       assertThat(report.total().fraudRate().estimate())
           .as("day %d", now / DAY_MILLIS)
           .isCloseTo(0.5, withinPercentage(10));
+      Estimate rate = report.total().fraudRate();
+      missCount += rate.low() <= 0.5 && rate.high() >= 0.5 ? 0 : 1;
     }
+    assertThat(missCount).isLessThanOrEqualTo(1);
   }
 
   @Test
@@ -179,13 +228,28 @@ class QualityReaderTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "quality-4: a sampled report's payment_count is the sum of the sample's weights",
-      withExceptions = AssertionError.class)
   void aSampledReportHasTheExactPaymentCount() {
     QualityReport report = readReport(createReader(600, NOW, NOW, NOW), 100, Subject.LOGGED);
 
     assertThat(report.total().paymentCount()).isEqualTo(60_000);
+  }
+
+  @Test
+  void aSampledReportHasTheExactCountOfEachSegment() {
+    assertThat(readSegments("country"))
+        .extracting(Segment::value, segment -> segment.figures().paymentCount())
+        .containsExactly(tuple("US", 36_000L), tuple("DE", 18_000L), tuple(null, 6000L));
+    List<Long> decileCounts =
+        readSegments("amount").stream().map(segment -> segment.figures().paymentCount()).toList();
+    assertThat(decileCounts).hasSize(10).isSortedAccordingTo(Comparator.reverseOrder());
+    assertThat(decileCounts.stream().mapToLong(Long::longValue).sum()).isEqualTo(60_000);
+  }
+
+  private static List<Segment> readSegments(String feature) {
+    var query =
+        new QualityQuery(
+            NOW - 100 * DAY_MILLIS, NOW, List.of(Subject.LOGGED), List.of(0.1), feature, null);
+    return createReader(600, NOW, NOW, NOW).readReport(query).join().segments();
   }
 
   private static QualityReport readReport(QualityReader reader, int dayCount, Subject... subjects) {
@@ -216,7 +280,32 @@ class QualityReaderTest {
         Proxy.newProxyInstance(
             JoinReader.class.getClassLoader(),
             new Class<?>[] {JoinReader.class},
-            (_, _, arguments) -> readSample.apply((SampleQuery) arguments[0]));
+            (_, _, arguments) -> {
+              if (arguments[0] instanceof SampleQuery sampleQuery) {
+                return readSample.apply(sampleQuery);
+              }
+              CountQuery query = (CountQuery) arguments[0];
+              var whole =
+                  new SampleQuery(1, query.fromTime(), query.toTime(), 0, 0, List.of(0L, 0L), 0, 0);
+              return readSample
+                  .apply(whole)
+                  .readNext()
+                  .thenApply(rows -> Optional.of(countRows(query, rows)));
+            });
+  }
+
+  private static long[] countRows(CountQuery query, List<SampledPrediction> rows) {
+    long[] counts = new long[query.countGroups()];
+    Grouping grouping = query.grouping();
+    PredictionRecord record = new PredictionRecord(CONFIG.initialSchema());
+    for (SampledPrediction row : rows) {
+      record.decode(row.record());
+      counts[
+          grouping == null
+              ? 0
+              : grouping.findGroup(Grouping.readValue(record, grouping.featureIndex()))]++;
+    }
+    return counts;
   }
 
   /**
@@ -236,6 +325,11 @@ class QualityReaderTest {
     for (long time = query.fromTime(); time < query.toTime(); time += DAY_MILLIS / dailyCount) {
       float amount = random.nextFloat();
       record.setFloat32(0, amount);
+      if (rows.size() % 10 == 0) {
+        record.setMissing(1);
+      } else {
+        record.setString(1, rows.size() % 10 < 4 ? "DE" : "US");
+      }
       record.score = 0.005f;
       Arrays.fill(record.derivedFeatures, Float.NaN);
       long reportTime = time + drawDelay.applyAsLong(random);

@@ -32,6 +32,11 @@ public record Manifest(
   /** Such a version's note that has {@link #getModelEffectiveFrom}. */
   public static final String MODEL_EFFECTIVE_FROM_NOTE = "model_effective_from";
 
+  /** The notes of a version that serves the model of the version that they name. */
+  public static final String ROLLBACK_NOTE = "rollback_of";
+
+  public static final String PIN_NOTE = "pin_of";
+
   /** Returns {@code effectiveFrom} of the last version that changed more than the threshold. */
   public long getModelEffectiveFrom() {
     String note = notes.get(MODEL_EFFECTIVE_FROM_NOTE);

@@ -21,6 +21,7 @@ import labeljoin.core.runtime.ClusterClock;
 import labeljoin.core.runtime.Loop;
 import labeljoin.learning.declaration.Declarations;
 import labeljoin.learning.quality.QualityReport;
+import labeljoin.learning.report.ModelSwitches;
 import labeljoin.learning.report.QualityQuery;
 import labeljoin.learning.report.QualityQuery.Subject;
 import labeljoin.learning.report.QualityReader;
@@ -86,7 +87,11 @@ public final class QualityService {
               arguments.declineRates().isEmpty() ? DEFAULT_RATES : arguments.declineRates(),
               arguments.by(),
               arguments.amountFeature());
-      QualityReport report = Blocking.await(reader.readReport(query), Blocking.PAGE_TIMEOUT);
+      QualityReport report =
+          Blocking.await(
+              reader.readReport(
+                  query, version -> ModelSwitches.readTimes(api.services.models(), version)),
+              Blocking.PAGE_TIMEOUT);
       return new Result(
           cut.number(),
           fromTime,
