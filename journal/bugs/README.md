@@ -14,6 +14,7 @@ By ID. The sections after this one have the earlier releases' bugs.
 - [access-6: `erase --feature` deleted another cardholder's payment](0.4.1/access-6-erase-deletes-another-cardholders-payment.md)
 - [access-7: after a pause, gRPC served reads to a revoked token](0.4.1/access-7-grpc-serves-revoked-token.md)
 - [access-8: a declaration that lost nothing marked every later manifest](0.4.1/access-8-declaration-without-loss.md)
+- [candidates-1: an honest model that reads merchant features was refused after an import of history (partly open)](0.4.1/candidates-1-check-lacks-merchant-features.md)
 - [check1-1: a hedged redelivery replaced the served record](0.4.1/check1-1-hedged-redelivery-replaces-the-served-record.md)
 - [check1-2: `erase --feature` took another cardholder's payment for a retry](0.4.1/check1-2-erase-takes-another-payment-for-a-retry.md)
 - [check1-3: a backfilled payment expired before its cut was joined](0.4.1/check1-3-backfill-expires-before-it-is-joined.md)

@@ -13,6 +13,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import labeljoin.core.config.Role;
 import labeljoin.core.model.Manifest;
+import labeljoin.core.model.Model;
+import labeljoin.core.record.DerivedFeatures;
+import labeljoin.core.record.PredictionRecord;
 import labeljoin.core.record.Schema;
 import labeljoin.learning.importer.ImportedModel;
 import labeljoin.learning.trainer.ModelAdmin;
@@ -142,6 +145,10 @@ class CandidateTest {
 
     assertTrainsWhileServing(
         fixture, fixture.runAdminCommand(admin -> admin.importModel(CONSTANT_MODEL)));
+    Model reviewed = fixture.runAdminCommand(admin -> admin.addLearnerTables(model.loadModel()));
+    PredictionRecord record = new PredictionRecord(new Schema(List.of()));
+    reviewed.deriveFeatures(record);
+    assertThat(DerivedFeatures.areMissing(record)).isFalse();
     assertThat(fixture.<Manifest>runAdminCommand(admin -> admin.importModel(model)).cut())
         .isPositive();
     fixture.assertVersionRule();

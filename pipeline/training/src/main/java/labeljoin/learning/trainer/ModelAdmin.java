@@ -28,6 +28,7 @@ import labeljoin.core.format.Sha256;
 import labeljoin.core.join.JoinReader;
 import labeljoin.core.model.Manifest;
 import labeljoin.core.model.Manifest.WindowSummary;
+import labeljoin.core.model.Model;
 import labeljoin.core.record.Policy;
 import labeljoin.core.record.Schema;
 import labeljoin.core.runtime.Clock;
@@ -281,6 +282,14 @@ public final class ModelAdmin {
   /** Fails with {@code NOT_FOUND} or {@code UNAVAILABLE}. */
   public CompletableFuture<LoadedCandidate> loadCandidate(String name) {
     return runOnLoop(() -> scope.retry("load the candidate", () -> candidates.loadCandidate(name)));
+  }
+
+  /** Returns a loaded {@code model} with the merchant tables that an import would serve with. */
+  public CompletableFuture<Model> addLearnerTables(Model model) {
+    return model.readsDerivedFeatures()
+        ? runOnLoop(() -> scope.retry("load the merchant tables", candidates::loadLearnerTables))
+            .thenApply(tables -> Artifacts.replaceTables(model, tables))
+        : CompletableFuture.completedFuture(model);
   }
 
   /**

@@ -103,6 +103,7 @@ public final class QualityService {
 
   /**
    * Blocks until it has the report of the served scores and of {@code model} on recent payments.
+   * Those without merchant features get the ones that it would serve with.
    */
   public QualityReport compareWithServed(Model model, double declineRate) {
     try (var _ = limit.acquire()) {
@@ -114,7 +115,14 @@ public final class QualityService {
           new QualityQuery(
               reader.getLabelTime() - periodMillis,
               reader.getLabelTime(),
-              List.of(Subject.LOGGED, new Subject("new", model, Times.NONE, false)),
+              List.of(
+                  Subject.LOGGED,
+                  new Subject(
+                      "new",
+                      Blocking.await(api.modelAdmin.addLearnerTables(model)),
+                      Times.NONE,
+                      false,
+                      model.readsDerivedFeatures())),
               List.of(declineRate),
               null,
               null);

@@ -3,6 +3,7 @@ package labeljoin.learning.trainer.protocol;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.ClusterState;
@@ -14,6 +15,7 @@ import labeljoin.core.runtime.EventLoop;
 import labeljoin.core.storage.Archive;
 import labeljoin.learning.importer.ImportedModel;
 import labeljoin.learning.model.Artifacts;
+import labeljoin.learning.model.MerchantTable;
 import labeljoin.learning.serving.ModelFiles;
 import labeljoin.learning.trainer.protocol.CandidateList.Entry;
 
@@ -81,6 +83,16 @@ public final class CandidateReader {
     return readList().thenCompose(list -> loadEntry(list.getEntry(name)));
   }
 
+  /** Returns the merchant tables of the learner's candidate, or none if there is no candidate. */
+  public CompletableFuture<List<MerchantTable>> loadLearnerTables() {
+    return readList()
+        .thenCompose(
+            list ->
+                list.findEntry(LEARNER)
+                    .map(this::loadTables)
+                    .orElse(CompletableFuture.completedFuture(List.of())));
+  }
+
   public CompletableFuture<CandidateList> readList() {
     return state.callController(
         TrainingProtocol.READ_CANDIDATES, Empty.INSTANCE, TIMEOUT_MILLIS, loop);
@@ -99,20 +111,36 @@ public final class CandidateReader {
     return archive
         .get(entry.directory(), ModelFiles.getArchiveName(files.period(), files.artifactHash()))
         .thenApplyAsync(artifact -> new LoadedCandidate(entry, artifact), loop)
-        .exceptionallyCompose(
-            failure ->
-                ServiceException.unwrap(failure) instanceof ServiceException cause
-                        && cause.getCode() == ErrorCode.EXPIRED
-                    ? loadSuccessor(entry, cause)
-                    : CompletableFuture.failedFuture(failure));
+        .exceptionallyCompose(failure -> loadSuccessor(entry, failure, this::loadEntry));
+  }
+
+  private CompletableFuture<List<MerchantTable>> loadTables(Entry entry) {
+    ModelFiles files = entry.model().files();
+    List<CompletableFuture<MerchantTable>> tables =
+        files.tableHashes().stream()
+            .map(
+                hash ->
+                    archive.get(entry.directory(), ModelFiles.getArchiveName(files.period(), hash)))
+            .map(file -> file.thenApplyAsync(MerchantTable::wrap, loop))
+            .toList();
+    return CompletableFuture.allOf(tables.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> tables.stream().map(CompletableFuture::resultNow).toList())
+        .exceptionallyCompose(failure -> loadSuccessor(entry, failure, this::loadTables));
   }
 
   /** The files of {@code entry} are deleted as soon as it is replaced. */
-  private CompletableFuture<LoadedCandidate> loadSuccessor(Entry entry, ServiceException failure) {
+  private <T> CompletableFuture<T> loadSuccessor(
+      Entry entry, Throwable failure, Function<Entry, CompletableFuture<T>> loadFiles) {
+    if (!(ServiceException.unwrap(failure) instanceof ServiceException cause)
+        || cause.getCode() != ErrorCode.EXPIRED) {
+      return CompletableFuture.failedFuture(failure);
+    }
     return readList()
         .thenApply(list -> list.getEntry(entry.name()))
         .thenCompose(
             newest ->
-                newest.equals(entry) ? CompletableFuture.failedFuture(failure) : loadEntry(newest));
+                newest.equals(entry)
+                    ? CompletableFuture.failedFuture(cause)
+                    : loadFiles.apply(newest));
   }
 }
