@@ -54,6 +54,7 @@ By ID. The sections after this one have the earlier releases' bugs.
 - [core4-1: a pushed version hid a missing policy](0.4.1/core4-1-pushed-version-hides-a-policy.md)
 - [D4: a change feed's retry got an empty 200 for examples that had expired](0.4.1/D4-change-feed-skips-expired-examples.md)
 - [D6: a manual watermark passed a rejected Kafka message](0.4.1/D6-manual-watermark-passes-a-hold.md)
+- [D9: a merchant stayed blocked for weeks after its attack had ended (partly open)](0.4.1/D9-ended-attack-stays-blocked.md)
 - [disk-1: a disk without space for one checkpoint had no exit](0.4.1/disk-1-no-space-for-a-checkpoint.md)
 - [erasure-14: a later write of an erased id counted in the aggregates (partly open)](0.4.1/erasure-14-discarded-write-counts.md)
 - [estimate-1 and quality-1: precision and recall missed if the delay depends on features](0.4.1/estimate-1-delay-depends-on-the-risk.md)

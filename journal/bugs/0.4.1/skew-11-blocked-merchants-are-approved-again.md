@@ -15,4 +15,4 @@
 
 - **Wrong guess.** I expected the merchant feature alone to fix it, but the trees prefer the aggregate. Shuffling hid the input that had decided the declines, and on single days most of the attacks were approved.
 - **Test.** `HiddenLabelsTest.blockedMerchantsStayDeclinedDuringTheirAttacks`.
-- **Cost.** A merchant whose attack has ended stays blocked until its explored payments show that, for weeks at 20 payments a day. Where such attacks are most of the fraud, the mean score is up to 1.5 times the rate; the approved payments stay calibrated. `DeclinedOutcomesTest.aBlockedMerchantIsApprovedAWeekAfterItsAttackHasEnded` is expected to fail (D9), with a score of 0.53 at a rate of 0.02.
+- **Cost.** A merchant whose attack has ended stays blocked until its explored payments show that, for weeks at 20 payments a day. Where such attacks are most of the fraud, the mean score is up to 1.5 times the rate; the approved payments stay calibrated. `DeclinedOutcomesTest.aBlockedMerchantIsApprovedAWeekAfterItsAttackHasEnded` is expected to fail ([D9](D9-ended-attack-stays-blocked.md)), with a score of 0.53 at a rate of 0.02.

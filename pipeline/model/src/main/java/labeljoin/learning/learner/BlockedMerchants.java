@@ -24,7 +24,7 @@ import labeljoin.learning.model.MerchantCodes;
  */
 final class BlockedMerchants {
   private static final long RECENT_MILLIS = 7 * DailyCount.DAY_MILLIS;
-  private static final double MIN_STOPPED_SHARE = 0.25;
+  static final double MIN_STOPPED_SHARE = 0.25;
 
   private BlockedMerchants() {}
 

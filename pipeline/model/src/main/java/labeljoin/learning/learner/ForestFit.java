@@ -172,7 +172,10 @@ final class ForestFit {
     double shift = calibration.solveShift(labeledMargins);
     recentRates = Calibration.computeRecentRates(sample, rows, margins, shift);
     trees.add(new TreeNode.Leaf((float) shift));
-    forest = ForestBuilder.buildForest(intercept, trees, payments);
+    forest =
+        new EndedAttacks(
+                sample, rowsWithDeclines, row -> margins[row] + shift, this::createObservations)
+            .lowerScores(ForestBuilder.buildForest(intercept, trees, payments), schema);
     pointInTimeColumns.addAll(columns.subList(pointInTimeColumns.size(), columns.size()));
     Dataset gateSet = createDataset(pointInTimeColumns, holdoutRows);
     gateSet.resetMargins(intercept, trees);

@@ -1,7 +1,9 @@
 package labeljoin.learning.model;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import labeljoin.core.format.CorruptDataException;
 import labeljoin.core.record.PredictionRecord;
 import org.jspecify.annotations.Nullable;
@@ -87,6 +89,43 @@ public record Forest(
   /** Returns the logarithm of the sum of two odds, given their logarithms. */
   public static double addOdds(double first, double second) {
     return Math.max(first, second) + StrictMath.log1p(StrictMath.exp(-Math.abs(first - second)));
+  }
+
+  /**
+   * Returns this forest with a last tree that adds {@code offset} to one merchant's log-odds.
+   *
+   * @param merchantKey see {@link Input#hashMerchant}
+   * @param share the merchant's share of the recent payments
+   */
+  public Forest withMerchantOffset(long merchantKey, float offset, float share) {
+    Input merchant = new Input(Input.Kind.MERCHANT, 0, null);
+    List<Input> newInputs = new ArrayList<>(inputs);
+    if (!newInputs.contains(merchant)) {
+      newInputs.add(merchant);
+    }
+    int root = values.length;
+    int nodeCount = root + 3;
+    Forest forest =
+        new Forest(
+            intercept,
+            List.copyOf(newInputs),
+            IntStream.concat(Arrays.stream(roots), IntStream.of(root)).toArray(),
+            IntStream.concat(
+                    Arrays.stream(inputIndexes),
+                    IntStream.of(newInputs.indexOf(merchant), LEAF, LEAF))
+                .toArray(),
+            Arrays.copyOf(lowKeys, nodeCount),
+            Arrays.copyOf(highKeys, nodeCount),
+            IntStream.concat(Arrays.stream(children), IntStream.of(root + 1, 0, 0)).toArray(),
+            Arrays.copyOf(values, nodeCount),
+            weights == null ? null : Arrays.copyOf(weights, nodeCount));
+    forest.lowKeys[root] = merchantKey;
+    forest.highKeys[root] = merchantKey;
+    forest.values[root + 1] = offset;
+    if (forest.weights != null) {
+      System.arraycopy(new float[] {1, share, 1 - share}, 0, forest.weights, root, 3);
+    }
+    return forest;
   }
 
   public boolean isFinite() {

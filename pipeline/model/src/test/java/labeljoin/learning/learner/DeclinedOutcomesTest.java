@@ -259,14 +259,42 @@ class DeclinedOutcomesTest {
 
   @Test
   @ExpectedToFail(
-      value = "D9: a blocked merchant keeps its high scores for weeks after its attack has ended",
+      value = "D9: a week's seven explored payments do not show the end of a merchant's attack",
       withExceptions = AssertionError.class)
   void aBlockedMerchantIsApprovedAWeekAfterItsAttackHasEnded() {
+    assertThat(scoreBlockedMerchant(1, Policy.DEFAULT_EXPLORE_SHARE, 14, 21).getLast())
+        .isLessThan(0.15);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void aBlockedMerchantIsApprovedFromThreeWeeksAfterItsAttackHasEnded(long seed) {
+    assertThat(scoreBlockedMerchant(seed, Policy.DEFAULT_EXPLORE_SHARE, 14, 50).subList(35, 50))
+        .allMatch(score -> score < 0.15);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void aBlockedMerchantStaysBlockedDuringItsAttack(long seed) {
+    assertThat(scoreBlockedMerchant(seed, Policy.DEFAULT_EXPLORE_SHARE, 37, 37).subList(7, 37))
+        .filteredOn(score -> score < 0.15)
+        .hasSizeLessThanOrEqualTo(3);
+  }
+
+  @Test
+  void aBlockedMerchantKeepsItsScoreWithoutExploration() {
+    assertThat(scoreBlockedMerchant(1, 0, 14, 42).getLast()).isGreaterThan(0.35);
+  }
+
+  /** Returns its score after each day. It has 20 payments a day, and is blocked from day 7 on. */
+  private static List<Double> scoreBlockedMerchant(
+      long seed, float exploreShare, int attackEndDay, int dayCount) {
     LearnerDriver driver = new LearnerDriver();
-    Policy policy = new Policy(0.15f, 0, Policy.DEFAULT_EXPLORE_SHARE, null);
-    IdHasher drawHasher = Policy.createDrawHasher(1);
-    for (int day = 0; day < 21; day++) {
-      double merchantRate = day < 14 ? 0.5 : FRAUD_RATE;
+    Policy policy = new Policy(0.15f, 0, exploreShare, null);
+    IdHasher drawHasher = Policy.createDrawHasher(seed);
+    List<Double> scores = new ArrayList<>();
+    for (int day = 0; day < dayCount; day++) {
+      double merchantRate = day < attackEndDay ? 0.5 : FRAUD_RATE;
       driver.advanceTime(24 * LearnerDriver.HOUR);
       List<TrainingChange> changes =
           driver.createChanges(
@@ -276,10 +304,14 @@ class DeclinedOutcomesTest {
         changes.replaceAll(change -> applyPolicy(change, policy, drawHasher));
       }
       driver.trainRound(changes);
+      PredictionRecord record = new PredictionRecord(driver.schema);
+      record.setMerchantId("merchant0");
+      record.setBits(0, 50);
+      record.setString(1, "text0");
+      driver.model.deriveFeatures(record);
+      scores.add((double) driver.model.score(record));
     }
-
-    assertThat(driver.computeMeanScore(record -> record.setMerchantId("merchant0")))
-        .isLessThan(0.15);
+    return scores;
   }
 
   @Test
