@@ -197,7 +197,7 @@ final class IdAudit {
     }
   }
 
-  /** A first record's time is that of the cut that holds it, which may follow an outage. */
+  /** A first record's time is at most that of its cut, which may follow an outage. */
   private long getLatestCutTime(LoggedRecord record) {
     return timeline
         .findCut(timeline.getRecordDeadline(record.sent().firstAcknowledgeTick))

@@ -11,8 +11,6 @@ import labeljoin.core.config.Times;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.cut.Expiry;
 import labeljoin.core.cut.SourceProgress;
-import labeljoin.core.format.ByteWriter;
-import labeljoin.core.record.LogEntries;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.join.store.partition.PartitionStore;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -57,7 +55,8 @@ class HeldClockAttemptTest {
             0,
             protocolVersion),
         fixture.schema);
-    byte[] entry = encodeAttempt(attempt, time);
+    byte[] entry =
+        StoreFixture.encodeEntries(List.of(new StoreFixture.ScoredRecord(attempt, time)));
     store.applyEntries(entry, 0, entry.length);
     fixture.endCut();
 
@@ -65,13 +64,20 @@ class HeldClockAttemptTest {
         .isEqualTo((isCarried ? attempt : first).encode());
   }
 
-  private static byte[] encodeAttempt(PredictionRecord record, long scoredTime) {
-    ByteWriter writer = new ByteWriter(128);
-    writer.writeInt(record.encode().length + Long.BYTES);
-    writer.writeByte(LogEntries.ATTEMPT);
-    writer.writeLong(StoreFixture.HASHER.hash("pay"));
-    record.encode(writer);
-    writer.writeLong(scoredTime);
-    return writer.toByteArray();
+  /** An outage of 100 days precedes the attempt's cut, so its scorer may have logged it at once. */
+  @ParameterizedTest
+  @CsvSource({"0, 0, true", "61, 0, false", "0, 9, false"})
+  void anAttemptOfAnUnconfirmedClockHasTheTimeOfThePreviousCut(
+      int previousCutDay, int firstFinalizedCut, boolean isCarried) {
+    fixture.firstFinalizedCut = firstFinalizedCut;
+    PredictionRecord first = fixture.createRecord("pay", ORIGIN, 0, 1);
+    PredictionRecord attempt = fixture.createRecord("pay", ORIGIN, 1, 2);
+    fixture.applyCut(List.of(first));
+    fixture.advanceTime(ORIGIN + previousCutDay * DAY);
+    fixture.setTime(fixture.time + 100 * DAY);
+    fixture.applyCut(List.of(new StoreFixture.ScoredRecord(attempt, Long.MAX_VALUE)));
+
+    assertThat(fixture.readExamples(0).getFirst().record())
+        .isEqualTo((isCarried ? attempt : first).encode());
   }
 }

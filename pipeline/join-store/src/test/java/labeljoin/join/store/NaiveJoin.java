@@ -9,7 +9,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import labeljoin.core.cluster.ProtocolVersions;
 import labeljoin.core.config.PipelineConfig;
+import labeljoin.core.config.Times;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.join.AliasConflict;
 import labeljoin.core.join.DailyCount;
@@ -45,6 +47,7 @@ final class NaiveJoin {
     final TreeMap<Long, List<LabelEvent>> eventsByCut = new TreeMap<>();
     long flaggedCut = Long.MAX_VALUE;
     boolean wasLabeled;
+    long firstScoredTime;
 
     Payment(String requestId) {
       this.requestId = requestId;
@@ -103,6 +106,10 @@ final class NaiveJoin {
   private final List<Long> expirableTimes = new ArrayList<>(List.of(Long.MIN_VALUE));
   private final List<long[]> frontiersByCut = new ArrayList<>(List.of(new long[0]));
   private long lastOverdueCut;
+
+  /** An event that became unmatched at an earlier retained time cannot be claimed. */
+  private long keptTime = Long.MIN_VALUE;
+
   private CutSummary summary;
   private boolean isExpirySuspended;
   private long deletionTime;
@@ -141,11 +148,19 @@ final class NaiveJoin {
     retainedTimes.add(Math.max(retainedTimes.getLast(), deletionTime - config.retentionMillis()));
     listedTimes.add(
         Math.max(listedTimes.getLast(), retainedTimes.getLast() - config.retentionMillis()));
+    keptTime =
+        Math.max(
+            keptTime,
+            isFinalized()
+                ? Math.min(listedTimes.getLast(), getExpiryTime() - config.retentionMillis())
+                : listedTimes.getLast());
     windowCounts.add(config.windows().size());
     effectsByCut.add(new ArrayList<>());
     for (Object entry : entries) {
       if (entry instanceof PredictionRecord record) {
-        applyRecord(record);
+        applyRecord(record, Times.NONE);
+      } else if (entry instanceof StoreFixture.ScoredRecord scored) {
+        applyRecord(scored.record(), scored.scoredTime());
       } else if (entry instanceof Alias alias) {
         applyAlias(alias);
       } else {
@@ -379,7 +394,7 @@ final class NaiveJoin {
     return counts;
   }
 
-  private void applyRecord(PredictionRecord record) {
+  private void applyRecord(PredictionRecord record, long scoredTime) {
     Logged logged = new Logged(summary.number(), record.eventTime, record.attempt, record.encode());
     List<Payment> uses =
         paymentsById.computeIfAbsent(record.getRequestId(), _ -> new ArrayList<>());
@@ -393,6 +408,15 @@ final class NaiveJoin {
             .toList();
     if (!fitting.isEmpty()) {
       boolean carried = isLive(fitting.getFirst().getTime());
+      boolean isLate =
+          scoredTime
+                  > Math.max(fitting.getFirst().firstScoredTime, getExpiryTime())
+                      + config.dedupeWindowMillis()
+              && (!isFinalized()
+                  || scoredTime
+                      > fitting.getFirst().getTime()
+                          - StoreFixture.MINUTE
+                          + config.dedupeWindowMillis());
       if ((carried || isLive(record.eventTime))
           && fitting.stream()
               .flatMap(payment -> payment.records.stream())
@@ -400,12 +424,17 @@ final class NaiveJoin {
         fitting
             .getFirst()
             .records
-            .add(carried ? logged : new Logged(logged.cut, logged.eventTime, -1, logged.bytes));
+            .add(
+                carried && !isLate
+                    ? logged
+                    : new Logged(logged.cut, logged.eventTime, -1, logged.bytes));
       }
       return;
     }
     Payment payment = new Payment(record.getRequestId());
     payment.records.add(logged);
+    payment.firstScoredTime =
+        isFinalized() && scoredTime != Times.NONE ? scoredTime : summary.time();
     payments.add(payment);
     uses.add(payment);
     if (isLive(record.eventTime)) {
@@ -435,7 +464,9 @@ final class NaiveJoin {
           && arrival.event.requestId().equals(payment.requestId)
           && (arrival.event.eventTime() == null || arrival.event.eventTime() == payment.getTime())
           && !isTooEarly(arrival.event, payment)
-          && (isWithinRetention(arrival.event.labelTime()) || arrival.cut == summary.number())) {
+          && isClaimable(
+              arrival,
+              Math.min(payment.getTime(), config.getRetainedTime(payment.firstScoredTime)))) {
         held.remove(arrival);
         claimed.add(arrival);
       }
@@ -443,9 +474,29 @@ final class NaiveJoin {
     claimed.forEach(arrival -> matchLabel(payment, arrival));
   }
 
+  /** An unmatched event from {@code minLabelTime} on may have had a live prediction in time. */
+  private boolean isClaimable(Arrival arrival, long minLabelTime) {
+    return isWithinRetention(arrival.event.labelTime())
+        || arrival.cut == summary.number()
+        || (isFinalized()
+            && arrival.event.labelTime() >= minLabelTime
+            && isListed(arrival, keptTime));
+  }
+
+  private boolean isFinalized() {
+    return summary.protocolVersion() >= ProtocolVersions.RELEASE_0_4_1;
+  }
+
+  private long getExpiryTime() {
+    return Math.max(summary.expiry().time(), Long.MIN_VALUE / 2);
+  }
+
+  private long getMaxLabelLead() {
+    return Math.max(2 * StoreFixture.DAY, config.dedupeWindowMillis());
+  }
+
   private boolean isTooEarly(LabelEvent event, Payment payment) {
-    long maxLead = Math.max(2 * StoreFixture.DAY, config.dedupeWindowMillis());
-    return (event.eventTime() == null && payment.getTime() - event.labelTime() > maxLead)
+    return (event.eventTime() == null && payment.getTime() - event.labelTime() > getMaxLabelLead())
         || belongsToEarlierUse(event, payment);
   }
 
@@ -462,15 +513,17 @@ final class NaiveJoin {
   }
 
   private void applyAlias(Alias alias) {
+    boolean isNew = !requestIdsByAlias.containsKey(alias.name());
     String requestId = requestIdsByAlias.computeIfAbsent(alias.name(), _ -> alias.requestId());
     if (!requestId.equals(alias.requestId())) {
       conflicts.putIfAbsent(
           alias, new AliasConflict(alias.name(), requestId, alias.requestId(), summary.number()));
     }
     for (Arrival arrival : List.copyOf(held)) {
-      if (arrival.event.aliased()
+      if (isNew
+          && arrival.event.aliased()
           && arrival.event.requestId().equals(alias.name())
-          && (isWithinRetention(arrival.event.labelTime()) || arrival.cut == summary.number())) {
+          && isClaimable(arrival, getExpiryTime() - getMaxLabelLead())) {
         held.remove(arrival);
         resolved.add(arrival.event);
         forwarded.add(new Arrival(summary.number(), arrival.event));

@@ -172,6 +172,22 @@ class PartitionStorePropertyTest {
         });
   }
 
+  /** Records wait up to 8 hours for their cuts, which is beyond the dedupe window. */
+  @TestFactory
+  Stream<DynamicTest> everyQueryMatchesTheNaiveJoinWithDelayedRecords() {
+    return createSeededTests(
+        9,
+        30,
+        seed -> {
+          RandomRun run = new RandomRun(seed);
+          run.traffic.delaysRecords = true;
+          run.traffic.hasAliases = run.random.nextBoolean();
+          run.changesConfig = run.random.nextInt(4) == 0;
+          run.fixture.firstFinalizedCut = run.random.nextInt(-200, 100);
+          run.runCuts();
+        });
+  }
+
   /**
    * Returns a test for each seed. JUnit runs them concurrently, which jqwik does not do for tries.
    */

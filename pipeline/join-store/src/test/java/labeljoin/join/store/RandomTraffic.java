@@ -18,6 +18,9 @@ final class RandomTraffic {
   /** Whether there are aliases, and labels that name them. */
   boolean hasAliases;
 
+  /** Whether records have the times at which they were scored. */
+  boolean delaysRecords;
+
   private final StoreFixture fixture;
   private final RandomGenerator random;
   private final long tickMillis;
@@ -53,10 +56,16 @@ final class RandomTraffic {
       if (hasAliases && random.nextInt(3) == 0) {
         entry = createAliasEntry();
       }
-      entries.add(entry);
+      entries.add(
+          delaysRecords && entry instanceof PredictionRecord record ? delayRecord(record) : entry);
       sent.add(entry);
     }
     return entries;
+  }
+
+  private StoreFixture.ScoredRecord delayRecord(PredictionRecord record) {
+    long delayMillis = random.nextBoolean() ? 0 : random.nextInt(9) * tickMillis;
+    return new StoreFixture.ScoredRecord(record, fixture.time - delayMillis);
   }
 
   private Object pickRedelivery() {

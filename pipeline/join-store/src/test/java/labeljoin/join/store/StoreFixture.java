@@ -48,6 +48,9 @@ final class StoreFixture {
   /** A log entry. */
   record Erasure(String requestId) {}
 
+  /** A log entry with the time at which its record was scored. */
+  record ScoredRecord(PredictionRecord record, long scoredTime) {}
+
   static final int BATCH_BYTES = 64 << 10;
   static final long MINUTE = 60_000;
   static final long HOUR = 60 * MINUTE;
@@ -178,6 +181,12 @@ final class StoreFixture {
     for (Object entry : entries) {
       if (entry instanceof PredictionRecord record) {
         LogEntries.writePrediction(writer, HASHER, record);
+      } else if (entry instanceof ScoredRecord(PredictionRecord record, long scoredTime)) {
+        writer.writeInt(record.encode().length + Long.BYTES);
+        writer.writeByte(LogEntries.ATTEMPT);
+        writer.writeLong(HASHER.hash(record.getRequestId()));
+        record.encode(writer);
+        writer.writeLong(scoredTime);
       } else if (entry instanceof Erasure erasure) {
         LogEntries.writeErasure(writer, HASHER, erasure.requestId());
       } else if (entry instanceof Alias alias) {

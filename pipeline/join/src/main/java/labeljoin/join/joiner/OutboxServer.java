@@ -55,7 +55,10 @@ final class OutboxServer {
         ? Reply.NOT_READY
         : new Reply(
             splitter
-                .splitEntries(new ByteReader(page.entries()), request.ranges())
+                .splitEntries(
+                    new ByteReader(page.entries()),
+                    request.ranges(),
+                    /* includesScoredTimes= */ false)
                 .entriesByRange()
                 .stream()
                 .map(PooledBytes::toByteArray)

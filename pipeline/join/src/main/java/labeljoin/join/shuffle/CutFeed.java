@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicLong;
 import labeljoin.core.cluster.ClusterState;
+import labeljoin.core.cluster.ProtocolVersions;
 import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.cut.Cut;
 import labeljoin.core.cut.CutSummary;
@@ -345,8 +346,12 @@ public final class CutFeed {
     plannedCuts.add(new PlannedCut(cut, behind));
     boolean catchUp =
         clock.getEventTime() - cut.summary().time() > clock.toEventDuration(CATCH_UP_AGE_MILLIS);
+    boolean includesScoredTimes = cut.summary().protocolVersion() >= ProtocolVersions.RELEASE_0_4_1;
     cut.segments()
         .forEach(
-            segment -> fetcher.addRead(new SegmentRead(lastPlannedCut, segment, ranges, catchUp)));
+            segment ->
+                fetcher.addRead(
+                    new SegmentRead(
+                        lastPlannedCut, segment, ranges, catchUp, includesScoredTimes)));
   }
 }

@@ -32,8 +32,9 @@ public final class EntrySplitter {
   private final BatchEntryReader batch = new BatchEntryReader();
   private final List<ByteWriter> outputs = new ArrayList<>();
 
-  public synchronized Result splitEntries(ByteReader content, List<HashRange> ranges) {
-
+  /** With {@code includesScoredTimes}, each row becomes a {@link LogEntries#ATTEMPT}. */
+  public synchronized Result splitEntries(
+      ByteReader content, List<HashRange> ranges, boolean includesScoredTimes) {
     while (outputs.size() < ranges.size()) {
       outputs.add(new ByteWriter(0));
     }
@@ -43,7 +44,7 @@ public final class EntrySplitter {
         int offset = content.skip(LogEntries.HEADER_BYTES);
         content.skip(
             LogEntries.getEntryLength(content.getArray(), offset) - LogEntries.HEADER_BYTES);
-        addEntry(content.getArray(), offset, ranges);
+        addEntry(content.getArray(), offset, ranges, includesScoredTimes);
         hasAliasEntries |= LogEntries.isAliasKind(LogEntries.getKind(content.getArray(), offset));
       }
       return new Result(
@@ -53,14 +54,15 @@ public final class EntrySplitter {
     }
   }
 
-  private void addEntry(byte[] entries, int offset, List<HashRange> ranges) {
+  private void addEntry(
+      byte[] entries, int offset, List<HashRange> ranges, boolean includesScoredTimes) {
     int kind = LogEntries.getKind(entries, offset);
     int rowCount = kind == LogEntries.BATCH ? openBatch(entries, offset) : 0;
     for (int index = 0; index < ranges.size() && kind != LogEntries.PADDING; index++) {
       ByteWriter output = outputs.get(index);
       if (rowCount > 0) {
         for (long rows = selectRows(rowCount, ranges.get(index)); rows != 0; rows &= rows - 1) {
-          addRow(entries, offset, Long.numberOfTrailingZeros(rows), output);
+          addRow(entries, offset, Long.numberOfTrailingZeros(rows), includesScoredTimes, output);
         }
       } else if (kind == LogEntries.ERASURE
           || ranges.get(index).containsHash(LogEntries.getIdHash(entries, offset))) {
@@ -80,10 +82,11 @@ public final class EntrySplitter {
   }
 
   /** A row fails by itself, so that no entry depends on the bounds of the ranges. */
-  private void addRow(byte[] entries, int offset, int row, ByteWriter output) {
+  private void addRow(
+      byte[] entries, int offset, int row, boolean includesScoredTime, ByteWriter output) {
     int size = output.getSize();
     try {
-      batch.writeEntry(row, output);
+      batch.writeEntry(row, includesScoredTime, output);
     } catch (RuntimeException failure) {
       LOGGER.error("cannot decode row {} of a batch entry", row, failure);
       output.truncate(size);

@@ -262,7 +262,10 @@ final class SegmentFetcher {
         new ShuffleProtocol.Request(
             first.ranges,
             batch.reads.stream()
-                .map(read -> new ShuffleProtocol.Read(read.segment, read.nextOffset))
+                .map(
+                    read ->
+                        new ShuffleProtocol.Read(
+                            read.segment, read.nextOffset, read.includesScoredTimes))
                 .toList(),
             (int) (batch.expectedBytes * 5 / 4 + batch.maxBytes / 16));
     long timeoutMillis = BASE_TIMEOUT_MILLIS << Math.min(first.timeoutCount, MAX_TIMEOUT_SHIFT);

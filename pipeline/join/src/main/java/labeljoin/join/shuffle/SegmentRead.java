@@ -22,6 +22,9 @@ final class SegmentRead {
   /** Whether its cut is so old that no failover waits for it, so that it yields to scoring. */
   final boolean catchUp;
 
+  /** See {@link ShuffleProtocol.Read}. */
+  final boolean includesScoredTimes;
+
   final Queue<ShuffleProtocol.Part> parts = new ArrayDeque<>();
 
   /** The holders that failed since the last progress or the last pause. */
@@ -38,7 +41,13 @@ final class SegmentRead {
 
   long retryMillis = Long.MIN_VALUE;
 
-  SegmentRead(long cutNumber, Segment segment, List<HashRange> ranges, boolean catchUp) {
+  SegmentRead(
+      long cutNumber,
+      Segment segment,
+      List<HashRange> ranges,
+      boolean catchUp,
+      boolean includesScoredTimes) {
+    this.includesScoredTimes = includesScoredTimes;
     this.catchUp = catchUp;
     this.cutNumber = cutNumber;
     this.segment = segment;

@@ -1,5 +1,6 @@
 package labeljoin.join.shuffle;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -16,8 +17,16 @@ final class ShuffleProtocol {
   static final Endpoint<Request, Reply> READ =
       new Endpoint<>("join.shuffle", 3, Request.class, Reply.class, Endpoint.TrafficClass.BULK);
 
-  /** The rest of {@code segment} from {@code offset}. */
-  record Read(Segment segment, long offset) {}
+  /**
+   * The rest of {@code segment} from {@code offset}.
+   *
+   * @param includesScoredTimes see {@link EntrySplitter#splitEntries}; set for the cuts from {@code
+   *     ProtocolVersions.RELEASE_0_4_1} on
+   */
+  record Read(
+      Segment segment,
+      long offset,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean includesScoredTimes) {}
 
   /** Asks for {@code reads} in order. The source stops once the reply has {@code maxBytes}. */
   record Request(List<HashRange> ranges, List<Read> reads, int maxBytes) {}

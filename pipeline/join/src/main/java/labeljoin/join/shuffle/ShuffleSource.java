@@ -87,7 +87,8 @@ public final class ShuffleSource {
     Function<ByteReader, ShuffleProtocol.Part> splitChunk =
         chunk -> {
           long nextOffset = read.offset() + chunk.getRemaining();
-          EntrySplitter.Result split = splitter.splitEntries(chunk, ranges);
+          EntrySplitter.Result split =
+              splitter.splitEntries(chunk, ranges, read.includesScoredTimes());
           return new ShuffleProtocol.Part(
               readIndex, nextOffset, split.entriesByRange(), split.hasAliasEntries());
         };
@@ -163,7 +164,9 @@ public final class ShuffleSource {
             replyBytes += part.getByteCount();
             logBytes += nextOffset - read.offset();
             if (nextOffset < read.segment().endOffset()) {
-              addPart(readIndex, new ShuffleProtocol.Read(read.segment(), nextOffset));
+              addPart(
+                  readIndex,
+                  new ShuffleProtocol.Read(read.segment(), nextOffset, read.includesScoredTimes()));
             } else {
               startRead(readIndex + 1);
             }

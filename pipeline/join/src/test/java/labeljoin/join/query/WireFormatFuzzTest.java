@@ -110,7 +110,7 @@ class WireFormatFuzzTest {
   private void decodeEntries(byte[] input) {
     byte[] entries =
         new EntrySplitter()
-            .splitEntries(new ByteReader(input), List.of(HashRange.ALL))
+            .splitEntries(new ByteReader(input), List.of(HashRange.ALL), true)
             .entriesByRange()
             .getFirst()
             .toByteArray();

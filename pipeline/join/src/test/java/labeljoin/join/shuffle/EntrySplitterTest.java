@@ -72,7 +72,7 @@ class EntrySplitterTest {
         List.of(new HashRange(0, slot), new HashRange(slot, slot + 1), HashRange.ALL);
     List<PooledBytes> actual =
         new EntrySplitter()
-            .splitEntries(new ByteReader(batch.toByteArray()), ranges)
+            .splitEntries(new ByteReader(batch.toByteArray()), ranges, false)
             .entriesByRange();
     for (int index = 0; index < ranges.size(); index++) {
       ByteWriter expected = new ByteWriter(0);
@@ -132,7 +132,7 @@ class EntrySplitterTest {
 
   private static byte[] splitEntries(byte[] entries, HashRange range) {
     return new EntrySplitter()
-        .splitEntries(new ByteReader(entries), List.of(range))
+        .splitEntries(new ByteReader(entries), List.of(range), false)
         .entriesByRange()
         .getFirst()
         .toByteArray();

@@ -51,7 +51,7 @@ class SegmentFetcherTest {
     for (int cut = 1; cut <= READ_COUNT; cut++) {
       var segment =
           new Segment("stream", 1, (cut - 1L) * SEGMENT_BYTES, (long) cut * SEGMENT_BYTES);
-      fetcher.addRead(new SegmentRead(cut, segment, List.of(HashRange.ALL), catchUp));
+      fetcher.addRead(new SegmentRead(cut, segment, List.of(HashRange.ALL), catchUp, true));
     }
     loop.execute(fetcher::sendRequests);
     simulator.runForMillis(100);

@@ -85,10 +85,16 @@ public final class BatchEntryReader {
 
   /** Appends a {@link LogEntries#PREDICTION} or an {@link LogEntries#ATTEMPT} entry. */
   public void writeEntry(int row, ByteWriter output) {
+    writeEntry(row, /* includesScoredTime= */ false, output);
+  }
+
+  /** With {@code includesScoredTime}, the entry is always an {@link LogEntries#ATTEMPT}. */
+  public void writeEntry(int row, boolean includesScoredTime, ByteWriter output) {
     if (columnCount == 0) {
       readColumns();
     }
-    boolean isAttempt = columns[attemptColumn].readNumber(array, row) != 0 || isResend(row);
+    boolean isAttempt =
+        includesScoredTime || columns[attemptColumn].readNumber(array, row) != 0 || isResend(row);
     int entryOffset =
         LogEntries.beginEntry(
             output, isAttempt ? LogEntries.ATTEMPT : LogEntries.PREDICTION, getIdHash(row));

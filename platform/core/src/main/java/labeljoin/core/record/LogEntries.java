@@ -27,9 +27,9 @@ public final class LogEntries {
   public static final int PADDING = 3;
 
   /**
-   * The body is a {@link PredictionRecord} whose attempt or resend number is above 0, and then the
-   * cluster time (i64) at which it was scored. Releases before 0.3.0 wrote these as {@link
-   * #PREDICTION}.
+   * The body is a {@link PredictionRecord}, and then the cluster time (i64) at which it was scored.
+   * In cuts before {@code ProtocolVersions.RELEASE_0_4_1}, its attempt or resend number is above 0.
+   * Releases before 0.3.0 wrote these as {@link #PREDICTION}.
    */
   public static final int ATTEMPT = 4;
 

@@ -40,7 +40,8 @@ class BatchEntryTest {
       int rowCount = reader.openBatch(LogEntries.readBody(entries.toByteArray(), 0));
       assertThat(rowCount).isEqualTo(end - start);
       for (int row = rowCount - 1; row >= 0; row--) {
-        checkRow(row, records[start + row]);
+        checkRow(row, records[start + row], false);
+        checkRow(row, records[start + row], true);
       }
       start = end;
     }
@@ -64,13 +65,14 @@ class BatchEntryTest {
     assertThat(entries.getSize() / records.length).isLessThan(Long.BYTES + 16 + types.length + 5);
   }
 
-  private void checkRow(int row, PredictionRecord record) {
+  private void checkRow(int row, PredictionRecord record, boolean includesScoredTime) {
     ByteWriter output = new ByteWriter(0);
-    reader.writeEntry(row, output);
+    reader.writeEntry(row, includesScoredTime, output);
     byte[] entry = output.toByteArray();
     ByteWriter expected = new ByteWriter(0);
     record.encode(expected);
-    boolean isAttempt = record.attempt > 0 || SendIds.getResendNumber(record.sendId) > 0;
+    boolean isAttempt =
+        includesScoredTime || record.attempt > 0 || SendIds.getResendNumber(record.sendId) > 0;
     if (isAttempt) {
       expected.writeLong(SCORED_TIME);
     }

@@ -13,30 +13,38 @@ final class AliasResolver {
   private final PredictionUpdater updater;
   private final long cut;
 
-  AliasResolver(StoreState state, PredictionUpdater updater, long cut) {
+  /** An alias resolves no held event with an earlier label time. */
+  private final long minHeldTime;
+
+  AliasResolver(StoreState state, PredictionUpdater updater, long cut, long minHeldTime) {
     this.state = state;
     this.updater = updater;
     this.cut = cut;
+    this.minHeldTime = minHeldTime;
   }
 
-  /** An alias that was known before has no held events, so only a name's first id claims any. */
+  /** Only a name's first id claims events. It may leave unmatched ones. */
   void applyAlias(Alias alias, long aliasHash) {
     // A running purge omits new entries, and may not have given the alias its tombstone yet.
     if (state.erasures.isErased(aliasHash)
         || (state.isPurging() && state.aliases.isErased(alias.name()))) {
       return;
     }
+    boolean claimsEvents =
+        state.held.mayHaveEvents(aliasHash)
+            && state.aliases.findRequestId(aliasHash, alias.name()) == null;
     boolean erased = state.erasures.isErased(alias.requestId());
     state.aliases.addAlias(aliasHash, erased ? AliasTable.ERASED : alias, cut);
     if (erased) {
       state.aliases.addTombstoneIfErased(aliasHash, alias.name(), cut);
     }
-    if (state.held.mayHaveEvents(aliasHash)) {
+    if (claimsEvents) {
       state.held.claimEvents(
           aliasHash,
           alias.name(),
           () -> Long.MIN_VALUE,
           Times.NONE,
+          minHeldTime,
           cut,
           held -> {
             updater.recordForwardedEvent(aliasHash, held.event());

@@ -51,6 +51,13 @@ public final class CutApplier {
   private final long cut;
   private final long time;
   private final long clockTime;
+  private final long previousClockTime;
+
+  /** Whether the cut follows the rules of {@code ProtocolVersions.RELEASE_0_4_1}. */
+  private final boolean usesScoredTimes;
+
+  /** An event with an earlier label time is unmatched. */
+  private final long retainedTime;
 
   private final long maxAttemptDelay;
 
@@ -80,20 +87,21 @@ public final class CutApplier {
     cut = summary.number();
     time = summary.getDeletionTime();
     clockTime = summary.time();
+    previousClockTime = state.cuts.getClockTime(state.getAppliedCut());
+    usesScoredTimes = summary.protocolVersion() >= ProtocolVersions.RELEASE_0_4_1;
     maxAttemptDelay =
         Math.max(
             state.options.config().dedupeWindowMillis(),
             (long) (MIN_ATTEMPT_DELAY_WALL_MILLIS * state.options.config().clockSpeed()));
     maxRecordLead =
-        summary.protocolVersion() < ProtocolVersions.RELEASE_0_4_1
-            ? DeadlineTable.TIME_LIMIT
-            : (long) (RequestRules.MAX_LEAD_WALL_MILLIS * state.options.config().clockSpeed());
+        usesScoredTimes
+            ? (long) (RequestRules.MAX_LEAD_WALL_MILLIS * state.options.config().clockSpeed())
+            : DeadlineTable.TIME_LIMIT;
     maxLabelLead =
         summary.expiry() == null
             ? DeadlineTable.TIME_LIMIT
             : Math.max(MIN_LABEL_LEAD_MILLIS, state.options.config().dedupeWindowMillis());
     updater = new PredictionUpdater(state, summary, state.cuts.getFrontiers(state.getAppliedCut()));
-    aliasResolver = new AliasResolver(state, updater, cut);
     state.cuts.appendCut(summary);
     legacy = cut <= state.lastLegacyCut;
     if (legacy) {
@@ -103,7 +111,18 @@ public final class CutApplier {
     state.expiry.appendCut(state.getAppliedCut(), summary);
     expiryTime = state.expiry.getTime(cut);
     state.directory.setTime(time);
-    state.held.advanceLimits(state.expiry.getLabelLimits(cut));
+    HeldLabels.Limits limits = state.expiry.getLabelLimits(cut);
+    retainedTime = limits.retainedTime();
+    long minAliasedTime = retainedTime;
+    if (usesScoredTimes) {
+      // A postponed expiry keeps the predictions that unmatched events may belong to.
+      limits =
+          limits.withKeptTime(
+              Math.min(limits.listedTime(), expiryTime - state.options.config().retentionMillis()));
+      minAliasedTime = Math.min(retainedTime, expiryTime - maxLabelLead);
+    }
+    state.held.advanceLimits(limits);
+    aliasResolver = new AliasResolver(state, updater, cut, minAliasedTime);
     state.changelog.beginCut(cut);
   }
 
@@ -219,6 +238,7 @@ public final class CutApplier {
   public void endCut() {
     sealOutbox();
     state.deltas.writeSummaries(cut);
+    state.recordDelays.finishCut();
     state.changelog.flushChunk();
 
     state.finishCut(cut, time);
@@ -239,7 +259,7 @@ public final class CutApplier {
       case LogEntries.ATTEMPT -> {
         int recordLength = entryLength - LogEntries.HEADER_BYTES - Long.BYTES;
         long scoredTime = ByteReader.getLong(entries, bodyOffset + recordLength);
-        applyRecord(entries, bodyOffset, recordLength, idHash, Math.min(scoredTime, clockTime));
+        applyRecord(entries, bodyOffset, recordLength, idHash, scoredTime);
       }
       case LogEntries.LABEL ->
           applyLabel(
@@ -293,6 +313,10 @@ public final class CutApplier {
     state.erasures.schedulePurge(cut, time);
   }
 
+  /**
+   * @param scoredTime {@link Times#NONE} if the entry has none, and {@link Long#MAX_VALUE} if the
+   *     scorer's clock was not confirmed
+   */
   private void applyRecord(byte[] array, int offset, int length, long idHash, long scoredTime) {
     if (state.erasures.isErased(idHash)) {
       discardRecord(array, offset, length, idHash);
@@ -300,7 +324,10 @@ public final class CutApplier {
     }
     List<Row> attemptedRows = findAttemptedRows(array, offset, idHash);
     if (!attemptedRows.isEmpty()) {
-      applyAttempt(attemptedRows, Arrays.copyOfRange(array, offset, offset + length), scoredTime);
+      applyAttempt(
+          attemptedRows,
+          Arrays.copyOfRange(array, offset, offset + length),
+          estimateScoredTime(scoredTime));
       return;
     }
     long eventTime = RecordFields.getEventTime(array, offset);
@@ -311,6 +338,10 @@ public final class CutApplier {
     state.uses.addRow(array, offset, idHash, rowId, eventTime);
     if (eventTime < expiryTime) {
       return;
+    }
+    if (usesScoredTimes) {
+      long delayMillis = scoredTime == Times.NONE ? 0 : clockTime - Math.min(scoredTime, clockTime);
+      state.recordDelays.addRow(rowId, cut, clockTime, delayMillis);
     }
     if (!otherUses.isEmpty()) {
       moveLabels(new Row(rowId, idHash, eventTime, cut), otherUses);
@@ -324,8 +355,30 @@ public final class CutApplier {
           otherUses.isEmpty() ? Long.MAX_VALUE : otherUses.getFirst().eventTime());
     }
     if (state.held.mayHaveEvents(idHash)) {
-      claimLabels(new Row(rowId, idHash, eventTime, cut), RecordFields.copyId(array, offset));
+      claimLabels(
+          new Row(rowId, idHash, eventTime, cut),
+          RecordFields.copyId(array, offset),
+          getMinHeldTime(eventTime, scoredTime));
     }
+  }
+
+  /** A record of an unconfirmed clock may have waited for this cut since the previous one. */
+  private long estimateScoredTime(long scoredTime) {
+    return usesScoredTimes && scoredTime == Long.MAX_VALUE
+        ? previousClockTime
+        : Math.min(scoredTime, clockTime);
+  }
+
+  /** Returns the earliest label time that was within the retention when a record was scored. */
+  private long getMinHeldTime(long eventTime, long scoredTime) {
+    if (!usesScoredTimes) {
+      return retainedTime;
+    }
+    long earlierRetainedTime =
+        scoredTime == Times.NONE
+            ? retainedTime
+            : state.options.config().getRetainedTime(estimateScoredTime(scoredTime));
+    return Math.min(eventTime, Math.min(retainedTime, earlierRetainedTime));
   }
 
   /** A record is kept until its own expiry, also if the examples of its prediction are final. */
@@ -357,14 +410,16 @@ public final class CutApplier {
   }
 
   /**
-   * Returns the time of the cut that holds the row's first record, which was scored before it. A
-   * held clock dates that cut too early, which the row's event time may prove.
+   * Returns a time shortly after that at which the row's first record was scored. A held clock
+   * dates that too early, which the row's event time may prove.
    */
   private long getArrivalTime(Row row) {
     long minTime = Math.max(expiryTime, row.eventTime() - maxRecordLead);
     return row.arrivalCut() < state.cuts.getFirstCut()
         ? minTime
-        : Math.max(minTime, state.cuts.getClockTime(row.arrivalCut()));
+        : Math.max(
+            minTime,
+            state.cuts.getClockTime(row.arrivalCut()) - state.recordDelays.findDelayMillis(row));
   }
 
   private boolean hasRecord(Row row, byte[] record) {
@@ -415,8 +470,7 @@ public final class CutApplier {
   }
 
   /** Gives the new prediction {@code row} the held events that belong to no other use of its id. */
-  private void claimLabels(Row row, byte[] requestId) {
-
+  private void claimLabels(Row row, byte[] requestId, long minHeldTime) {
     String id = new String(requestId, StandardCharsets.UTF_8);
     Prediction prediction = state.deltas.loadPrediction(row, cut);
     Long[] minLabelTime = {null};
@@ -430,6 +484,7 @@ public final class CutApplier {
           return minLabelTime[0];
         },
         row.eventTime(),
+        minHeldTime,
         cut,
         held -> {
           updater.recordClaimedEvent(row.idHash(), held.event());

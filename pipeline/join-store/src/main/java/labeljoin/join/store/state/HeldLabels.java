@@ -1,5 +1,6 @@
 package labeljoin.join.store.state;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
@@ -9,6 +10,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -34,6 +36,9 @@ import org.jspecify.annotations.Nullable;
  * label time is before the retention. An index with filters lets a new prediction skip the table,
  * and a table of deadlines keeps the count of held events exact as time passes.
  *
+ * <p>An unmatched event may still be claimed: its prediction may have been live in time, but in no
+ * joined cut, or without its alias.
+ *
  * <p>An id's events share one value, which is decoded whole. Those beyond {@link
  * StoreOptions#getMaxInlineCount} go to an {@link OverflowTable}.
  */
@@ -42,32 +47,48 @@ public final class HeldLabels {
    * What the manifest keeps.
    *
    * @param time that of {@code heldCount} in release 0.3.1; otherwise null, for the deletion time
+   * @param keptTime that of the {@link Limits}; null if it is their {@code listedTime}
    */
   record State(
       SortedTable.State events,
       HashIndex.State index,
       SortedTable.State deadlines,
       long heldCount,
-      @Nullable Long time) {
+      @Nullable Long time,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long keptTime) {
     static final State EMPTY =
-        new State(SortedTable.State.EMPTY, HashIndex.State.EMPTY, SortedTable.State.EMPTY, 0, null);
+        new State(
+            SortedTable.State.EMPTY, HashIndex.State.EMPTY, SortedTable.State.EMPTY, 0, null, null);
   }
 
   /**
-   * What decides the state of events in one cut. Neither time ever decreases.
+   * What decides the state of events in one cut. No time ever decreases.
    *
    * @param retainedTime an event with an earlier label time is unmatched
-   * @param listedTime an event that became unmatched at an earlier retained time has expired
+   * @param listedTime an event that became unmatched at an earlier retained time is not listed
+   * @param keptTime an event that became unmatched at an earlier retained time has expired; at most
+   *     {@code listedTime}
    */
-  public record Limits(long retainedTime, long listedTime) {}
+  public record Limits(long retainedTime, long listedTime, long keptTime) {
+    Limits(long retainedTime, long listedTime) {
+      this(retainedTime, listedTime, listedTime);
+    }
+
+    Limits withKeptTime(long newKeptTime) {
+      return new Limits(retainedTime, listedTime, newKeptTime);
+    }
+  }
 
   /**
    * After a claim, the id's claimable events name one of {@code eventTimes}, or name none and have
-   * a label time before {@code endTime}.
+   * a label time before {@code endTime}. Those that were unmatched for it have a label time up to
+   * {@code maxUnmatchedTime}.
    */
-  private record Claim(String requestId, long endTime, LongSummaryStatistics eventTimes) {
-    boolean mayFindEvent(String otherId, long minLabelTime, long eventTime) {
+  private record Claim(
+      String requestId, long endTime, LongSummaryStatistics eventTimes, long maxUnmatchedTime) {
+    boolean mayFindEvent(String otherId, long minLabelTime, long eventTime, long minHeldTime) {
       return !requestId.equals(otherId)
+          || minHeldTime <= maxUnmatchedTime
           || minLabelTime < endTime
           || (eventTime >= eventTimes.getMin() && eventTime <= eventTimes.getMax());
     }
@@ -116,8 +137,9 @@ public final class HeldLabels {
     range = options.range();
 
     this.initialRetentionMillis = initialRetentionMillis;
-    this.limits = limits;
-    previousLimits = limits;
+    this.limits =
+        limits.withKeptTime(Objects.requireNonNullElse(state.keptTime, limits.listedTime));
+    previousLimits = this.limits;
     events = new SortedTable(directory, options, "held", 4096, this::compactEvents, state.events);
     index =
         new HashIndex(
@@ -182,30 +204,30 @@ public final class HeldLabels {
       heldCount -= sumDeadlines(newLimits.retainedTime);
     }
     previousLimits = limits;
-    limits = newLimits;
+    limits = newLimits.withKeptTime(Math.max(limits.keptTime, newLimits.keptTime));
   }
 
-  /** Returns whether {@code held} has not expired by {@code cutLimits}. */
+  /** Returns whether reads show {@code held} by {@code cutLimits}. */
   public boolean isListed(HeldEvent held, Limits cutLimits) {
-    return held.getExpiryTime(initialRetentionMillis) >= getMinExpiryTime(cutLimits);
+    return held.getExpiryTime(initialRetentionMillis) >= getMinExpiryTime(cutLimits.listedTime);
   }
 
-  private long getMinExpiryTime(Limits cutLimits) {
-    return cutLimits.listedTime + 2 * initialRetentionMillis;
+  private long getMinExpiryTime(long unmatchedTime) {
+    return unmatchedTime + 2 * initialRetentionMillis;
   }
 
   boolean mayHaveEvents(long idHash) {
     return !index.findFiltered(idHash, 0, 0).isEmpty();
   }
 
-  /** Visits the id's held and unmatched events that have not expired by {@code cutLimits}. */
+  /** Visits the id's held and unmatched events that are listed by {@code cutLimits}. */
   void visitEvents(long idHash, String requestId, Limits cutLimits, Consumer<HeldEvent> visitor) {
-    scanEvents(idHash, requestId, cutLimits, (held, _) -> visitor.accept(held));
+    scanEvents(idHash, requestId, cutLimits.listedTime, (held, _) -> visitor.accept(held));
   }
 
   /**
-   * Returns whether the event had not expired in the previous cut. Queries as of that cut may still
-   * list it, so the current cut must not replace it.
+   * Returns whether the event was listed in the previous cut. Queries as of that cut may still list
+   * it, so the current cut must not replace it.
    */
   boolean containsEvent(long idHash, LabelEvent event) {
     if (!mayHaveEvents(idHash)) {
@@ -243,36 +265,45 @@ public final class HeldLabels {
   }
 
   /**
-   * Removes and passes on the id's events that had not become unmatched in an earlier cut: those
-   * that name {@code eventTime}, and those from {@code minLabelTime} that name none. An alias,
-   * whose {@code eventTime} is {@link Times#NONE}, takes all.
+   * Removes and passes on the id's events of this cut, or from {@code minHeldTime} on: those that
+   * name {@code eventTime}, and those from {@code minLabelTime} that name none. An alias, whose
+   * {@code eventTime} is {@link Times#NONE}, takes all.
    *
    * @param minLabelTime is at most {@code eventTime}. It reads a table, and most claims do not need
    *     it
+   * @param minHeldTime an event with an earlier label time was unmatched before its prediction was
+   *     live
    */
   void claimEvents(
       long idHash,
       String requestId,
       LongSupplier minLabelTime,
       long eventTime,
+      long minHeldTime,
       long cut,
       Consumer<HeldEvent> claimant) {
     Claim last = lastClaims.getAndMoveToLast(idHash);
-    if (last != null && !last.mayFindEvent(requestId, minLabelTime.getAsLong(), eventTime)) {
+    if (last != null
+        && !last.mayFindEvent(requestId, minLabelTime.getAsLong(), eventTime, minHeldTime)) {
       return;
     }
     LongSummaryStatistics otherEventTimes = new LongSummaryStatistics();
+    LongSummaryStatistics unmatchedTimes = new LongSummaryStatistics();
     long overflowCount =
         scanEvents(
             idHash,
             requestId,
-            limits,
+            limits.keptTime,
             (held, overflowKey) -> {
               Long namedTime = held.event().eventTime();
-              if ((!isHeld(held) && held.arrivalCut() != cut)
-                  || (namedTime == null
-                      && held.event().labelTime() < eventTime
-                      && held.event().labelTime() < minLabelTime.getAsLong())) {
+              long labelTime = held.event().labelTime();
+              if (labelTime < minHeldTime && held.arrivalCut() != cut) {
+                unmatchedTimes.accept(labelTime);
+                return;
+              }
+              if (namedTime == null
+                  && labelTime < eventTime
+                  && labelTime < minLabelTime.getAsLong()) {
                 return;
               }
               if (namedTime != null && namedTime != eventTime && eventTime != Times.NONE) {
@@ -284,7 +315,9 @@ public final class HeldLabels {
             });
     largeSets.remove(idHash);
     if (overflowCount > 0) {
-      lastClaims.put(idHash, new Claim(requestId, minLabelTime.getAsLong(), otherEventTimes));
+      lastClaims.put(
+          idHash,
+          new Claim(requestId, minLabelTime.getAsLong(), otherEventTimes, unmatchedTimes.getMax()));
       if (lastClaims.size() > MAX_CLAIM_COUNT) {
         lastClaims.removeFirst();
       }
@@ -296,7 +329,7 @@ public final class HeldLabels {
     scanEvents(
         idHash,
         requestId,
-        limits,
+        limits.keptTime,
         (held, overflowKey) -> {
           removeEvent(idHash, held, overflowKey);
           listener.accept(held);
@@ -328,7 +361,7 @@ public final class HeldLabels {
   }
 
   void expireEvents(Limits appliedLimits) {
-    long minExpiryTime = getMinExpiryTime(appliedLimits);
+    long minExpiryTime = getMinExpiryTime(Math.min(appliedLimits.listedTime, limits.keptTime));
     events.getRuns().expireRuns(minExpiryTime);
     index.getRuns().expireRuns(minExpiryTime);
     overflow.expireEntries(minExpiryTime);
@@ -341,7 +374,8 @@ public final class HeldLabels {
         index.saveState(files),
         deadlines.table.saveState(files),
         heldCount,
-        null);
+        null,
+        limits.keptTime < limits.listedTime ? limits.keptTime : null);
   }
 
   OverflowTable.State saveOverflowState(List<PagedFile> files) {
@@ -353,17 +387,19 @@ public final class HeldLabels {
   }
 
   /**
-   * Visits the id's unexpired events in the order of arrival, each with its key in the overflow
-   * table, or null. Within one cut, the inline events arrived first. Returns the number of overflow
-   * entries that it read.
+   * Visits the id's events that become unmatched from {@code unmatchedTime} on, in the order of
+   * arrival, each with its key in the overflow table, or null. Within one cut, the inline events
+   * arrived first. Returns the number of overflow entries that it read.
    */
   private long scanEvents(
       long idHash,
       String requestId,
-      Limits cutLimits,
+      long unmatchedTime,
       BiConsumer<HeldEvent, @Nullable Long> visitor) {
     Predicate<HeldEvent> isSelected =
-        held -> held.event().requestId().equals(requestId) && isListed(held, cutLimits);
+        held ->
+            held.event().requestId().equals(requestId)
+                && held.getExpiryTime(initialRetentionMillis) >= getMinExpiryTime(unmatchedTime);
     Queue<HeldEvent> inline =
         loadEvents(idHash).values().stream()
             .filter(isSelected)

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param expiry null before format version 8
  * @param configVersions null before format version 8
  * @param erasures null until the cluster's first erasure
+ * @param recordDelays null while there is none
  */
 record StoreManifest(
     HashRange range,
@@ -41,7 +42,8 @@ record StoreManifest(
     @Nullable Long minRetainedTime,
     ExpiryTable.@Nullable State expiry,
     @Nullable List<ConfigHistory.Version> configVersions,
-    @JsonInclude(JsonInclude.Include.NON_NULL) ErasureTable.@Nullable State erasures) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) ErasureTable.@Nullable State erasures,
+    @JsonInclude(JsonInclude.Include.NON_NULL) SortedTable.@Nullable State recordDelays) {
   /**
    * The aliases, and the label events that they have resolved.
    *
@@ -80,6 +82,7 @@ record StoreManifest(
         Long.MIN_VALUE,
         HeldLabels.State.EMPTY,
         SortedTable.State.EMPTY,
+        null,
         null,
         null,
         null,

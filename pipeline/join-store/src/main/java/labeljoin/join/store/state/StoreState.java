@@ -60,6 +60,7 @@ public final class StoreState {
   final UseFinder uses;
   final LabeledUses labeledUses;
   final LateLabels lateLabels;
+  final RecordDelays recordDelays;
 
   /** See {@code PartitionStore.setLastLegacyCut}. */
   public long lastLegacyCut;
@@ -146,6 +147,7 @@ public final class StoreState {
             directory,
             options,
             Objects.requireNonNullElse(manifest.lateLabels(), OverflowTable.State.EMPTY));
+    recordDelays = new RecordDelays(directory, options, manifest.recordDelays());
 
     runSets.addAll(List.of(ids.getRuns(), movableLabels.getRuns(), deltas.table.getRuns()));
     runSets.addAll(List.of(blocks.getRuns(), changelog.table.getRuns(), cuts.getRuns()));
@@ -158,6 +160,7 @@ public final class StoreState {
     runSets.addAll(lateLabels.table.getRunSets());
     runSets.add(expiry.table.getRuns());
     runSets.addAll(List.of(erasures.tombstones.getRuns(), erasures.rows.getRuns()));
+    runSets.add(recordDelays.table.getRuns());
   }
 
   public static StoreState createEmpty(StoreOptions options, long cut) {
@@ -290,7 +293,8 @@ public final class StoreState {
             expiry.minRetainedTime,
             expiry.saveState(files),
             configs.saveState(),
-            erasures.saveState(files));
+            erasures.saveState(files),
+            recordDelays.saveState(files));
     List<StoreFile> identities = new ArrayList<>();
     for (PagedFile file : files) {
       file.sync();
@@ -371,6 +375,7 @@ public final class StoreState {
     labeledUses.expireUses(expiryTime);
     lateLabels.table.expireEntries(expiryTime);
     movableLabels.getRuns().expireRuns(expiryTime);
+    recordDelays.table.getRuns().expireRuns(expiryTime);
     held.expireEvents(expiry.getLabelLimits(appliedCut));
     blocks.sealBlocksBefore(cuts.findFirstCutAt(appliedTime - config.retentionMillis() / 48));
   }
