@@ -4,4 +4,4 @@
 - **Cause.** The partition count came from whichever broker the admin client used, and could fall again.
 - **Fix.** Before it sends a poll's watermark messages, the connector asks every in-sync replica, and waits until one answers. The count never falls, and includes each partition that the consumer was assigned.
 - **Tests.** `TopicWatcherTest`, `TopicReaderTest.aWatermarkWaitsForAPartitionThatOnlyAReplicaKnows` and `aWatermarkWaitsUntilAReplicaAnswers`.
-- **Cost.** One request to each such broker for a poll with a watermark, and 3 s for one that is silent. A consumer that has its metadata from the stale broker does not read the new partition, so the watermark waits. If every replica is cut off from the controller too, none knows the new partition.
+- **Cost.** One request to each such broker for a poll with a watermark, and 3 s for one that is silent. A consumer that has its metadata from the stale broker does not read the new partition, so the watermark waits. [tools-1](tools-1-only-replica-hides-a-partition.md) extended it to every broker.

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
@@ -24,11 +25,13 @@ import labeljoin.api.v1.LabelReceipt;
 import labeljoin.api.v1.StreamRange;
 import labeljoin.client.Refusals;
 import labeljoin.connectors.ConnectorException;
+import labeljoin.connectors.kafka.TopicWatcher.BrokerView;
 import labeljoin.control.source.FakeCluster;
 import labeljoin.core.cluster.SourceStates.HeldPartition;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.MockProducer;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.jspecify.annotations.Nullable;
@@ -55,16 +58,40 @@ class TopicReaderTest {
   private Map<Integer, Long> acceptedStartOffsets = Map.of();
   private @Nullable String acceptedTopicId;
   private boolean skipsRejected;
-  private TopicWatcher.MetadataReader metadataReader = (_, _, _) -> FakeTopic.PARTITIONS.size();
+  private TopicWatcher.MetadataReader metadataReader =
+      (_, _, _) -> new BrokerView(FakeTopic.PARTITIONS.size(), List.of());
 
   @Test
   void aWatermarkWaitsForAPartitionThatOnlyAReplicaKnows() throws Exception {
     appendWatermarks(TIME);
     runReader();
-    metadataReader = (_, _, _) -> FakeTopic.PARTITIONS.size() + 1;
+    metadataReader = (_, _, _) -> new BrokerView(FakeTopic.PARTITIONS.size() + 1, List.of());
     appendWatermarks(LATER_TIME);
     runReader();
     // The added partition shares the first one's watermark.
+    assertThat(cluster.getWatermarks()).containsExactly(TIME, LATER_TIME);
+  }
+
+  /** Each of the brokers 100 to 103 knows the next one, and only one is current. */
+  @ParameterizedTest
+  @ValueSource(ints = {100, 101, 102, 103})
+  void aWatermarkWaitsForAPartitionThatNoReplicaKnows(int currentId) throws Exception {
+    appendWatermarks(TIME);
+    runReader();
+    metadataReader =
+        (broker, _, _) -> {
+          if (broker.id() == 99) {
+            throw new IOException("timeout");
+          }
+          return new BrokerView(
+              FakeTopic.PARTITIONS.size() + (broker.id() == currentId ? 1 : 0),
+              List.of(
+                  broker,
+                  new Node(99, "silent", 1),
+                  new Node(Math.clamp(broker.id() + 1, 100, 103), "next", 1)));
+        };
+    appendWatermarks(LATER_TIME);
+    runReader();
     assertThat(cluster.getWatermarks()).containsExactly(TIME, LATER_TIME);
   }
 
@@ -76,7 +103,7 @@ class TopicReaderTest {
           if (!answers.get()) {
             throw new IOException("timeout");
           }
-          return FakeTopic.PARTITIONS.size();
+          return new BrokerView(FakeTopic.PARTITIONS.size(), List.of());
         };
     appendLabels(0, 2);
     appendWatermarks(TIME);

@@ -3,6 +3,7 @@ package labeljoin.connectors.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.lang.reflect.Proxy;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.clients.admin.Admin;
@@ -18,7 +19,9 @@ class TopicWatcherTest {
   /** A watermark is sent with this count, and passes the labels of every further partition. */
   @Test
   void aStaleBrokerDoesNotHideAnAddedPartition() throws Exception {
-    TopicWatcher watcher = new TopicWatcher(createAdmin(), (_, _, _) -> 0, FakeTopic.NAME);
+    TopicWatcher watcher =
+        new TopicWatcher(
+            createAdmin(), (_, _, _) -> new TopicWatcher.BrokerView(0, List.of()), FakeTopic.NAME);
     isBrokerStale = true;
 
     watcher.refresh();

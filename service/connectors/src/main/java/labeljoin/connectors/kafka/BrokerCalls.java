@@ -67,11 +67,14 @@ final class BrokerCalls implements AutoCloseable {
   }
 
   /** See {@link TopicWatcher.MetadataReader}. */
-  int readPartitionCount(Node broker, String topic, Uuid topicId) throws IOException {
-    return readMetadata(broker, topic).topicMetadata().stream()
-        .filter(metadata -> metadata.topicId().equals(topicId))
-        .mapToInt(metadata -> metadata.partitionMetadata().size())
-        .sum();
+  TopicWatcher.BrokerView readView(Node broker, String topic, Uuid topicId) throws IOException {
+    MetadataResponse response = readMetadata(broker, topic);
+    return new TopicWatcher.BrokerView(
+        response.topicMetadata().stream()
+            .filter(metadata -> metadata.topicId().equals(topicId))
+            .mapToInt(metadata -> metadata.partitionMetadata().size())
+            .sum(),
+        response.brokers());
   }
 
   /**

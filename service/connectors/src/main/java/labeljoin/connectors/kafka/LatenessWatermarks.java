@@ -3,6 +3,7 @@ package labeljoin.connectors.kafka;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -15,6 +16,7 @@ import labeljoin.api.v1.Discovery;
 import labeljoin.connectors.kafka.ConfirmedLeaders.Leadership;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.requests.MetadataResponse;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -49,6 +51,9 @@ final class LatenessWatermarks implements AutoCloseable {
 
   /** The brokers that held a replica in the views of the last probe, by id. */
   private Map<Integer, Node> replicas = new HashMap<>();
+
+  /** The replicas that have not answered in this probe, which waits for each only once. */
+  private final Set<Integer> silentIds = new HashSet<>();
 
   private int deposedProbeCount;
   private volatile List<Node> currentBrokers = List.of();
@@ -114,7 +119,10 @@ final class LatenessWatermarks implements AutoCloseable {
             ? Math.min(cluster.getNowMs(), System.currentTimeMillis())
             : cluster.getNowMs();
     Map<Integer, Map<Integer, Leadership>> views = readViews();
-    int partitionCount = views.values().stream().mapToInt(Map::size).max().orElse(0);
+    int partitionCount =
+        Math.max(
+            views.values().stream().mapToInt(Map::size).max().orElse(0),
+            topic.readPartitionCount(this::readUnlessSilent));
     Map<Integer, Map<Integer, Integer>> epochsByLeader = new HashMap<>();
     Map<Integer, Leadership> leaders = ConfirmedLeaders.findLeaders(views);
     recordDeposedBrokers(views.keySet(), ConfirmedLeaders.findDeposedBrokers(views, leaders));
@@ -160,15 +168,24 @@ final class LatenessWatermarks implements AutoCloseable {
     Map<Integer, Node> brokers = new HashMap<>(replicas);
     topic.getReplicas().forEach(broker -> brokers.putIfAbsent(broker.id(), broker));
     replicas = new HashMap<>();
+    silentIds.clear();
     Map<Integer, Map<Integer, Leadership>> views = new HashMap<>();
     for (Node broker : brokers.values()) {
       try {
         views.put(broker.id(), readView(broker));
       } catch (IOException e) {
+        silentIds.add(broker.id());
         LOG.debug("broker {} does not answer: {}", broker, e.getMessage());
       }
     }
     return views;
+  }
+
+  private TopicWatcher.BrokerView readUnlessSilent(Node broker, String name, Uuid topicId)
+      throws IOException {
+    return silentIds.contains(broker.id())
+        ? new TopicWatcher.BrokerView(0, List.of())
+        : calls.readView(broker, name, topicId);
   }
 
   private Map<Integer, Leadership> readView(Node broker) throws IOException {

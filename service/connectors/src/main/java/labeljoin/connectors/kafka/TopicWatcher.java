@@ -1,8 +1,13 @@
 package labeljoin.connectors.kafka;
 
 import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import labeljoin.connectors.ConnectorException;
@@ -28,9 +33,11 @@ final class TopicWatcher {
 
   /** Asks one broker for its own metadata. */
   interface MetadataReader {
-    /** Returns 0 if {@code broker} knows no topic with {@code topicId}. */
-    int readPartitionCount(Node broker, String name, Uuid topicId) throws IOException;
+    BrokerView readView(Node broker, String name, Uuid topicId) throws IOException;
   }
+
+  /** What one broker knows. {@code partitionCount} is 0 if it knows no such topic. */
+  record BrokerView(int partitionCount, Collection<Node> brokers) {}
 
   private final Admin admin;
   private final MetadataReader metadataReader;
@@ -113,26 +120,38 @@ final class TopicWatcher {
     partitionCount = Math.max(partitionCount, partition + 1);
   }
 
-  /**
-   * Asks every replica for the partition count, once after each {@link #refresh}. The admin client
-   * may use a broker that is cut off from Kafka's controller, and such a broker keeps answering.
-   * Returns false if no replica answers.
-   */
+  /** Asks the brokers once after each {@link #refresh}. Returns false if no replica answers. */
   boolean confirmPartitionCount() {
-    if (isCountConfirmed) {
-      return true;
+    if (!isCountConfirmed) {
+      int count = readPartitionCount(metadataReader);
+      partitionCount = Math.max(partitionCount, count);
+      isCountConfirmed = count > 0;
     }
-    for (Node broker : getReplicas()) {
+    return isCountConfirmed;
+  }
+
+  /**
+   * Returns the highest count that the replicas, or any broker that they know, give; or 0. A broker
+   * that is cut off from Kafka's controller keeps answering, and may be the only replica.
+   * Thread-safe.
+   */
+  int readPartitionCount(MetadataReader reader) {
+    int count = 0;
+    Set<Integer> askedIds = new HashSet<>();
+    Queue<Node> brokers = new ArrayDeque<>(getReplicas());
+    for (Node broker; (broker = brokers.poll()) != null; ) {
       try {
-        int count = metadataReader.readPartitionCount(broker, name, getId());
-        partitionCount = Math.max(partitionCount, count);
-        isCountConfirmed |= count > 0;
+        if (askedIds.add(broker.id())) {
+          BrokerView view = reader.readView(broker, name, getId());
+          count = Math.max(count, view.partitionCount());
+          brokers.addAll(view.brokers());
+        }
       } catch (IOException e) {
         LoggerFactory.getLogger(TopicWatcher.class)
             .debug("broker {} does not answer: {}", broker, e.getMessage());
       }
     }
-    return isCountConfirmed;
+    return count;
   }
 
   /** Returns the live brokers that are in sync for some partition. Thread-safe. */
