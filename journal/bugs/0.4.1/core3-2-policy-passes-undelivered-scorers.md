@@ -11,6 +11,6 @@
 | Wait after the announcement until two zones have the policy | The command would fail, but the policy would still take effect for some |
 | Send the schema in place of the notice | That is an announcement, which could not be withdrawn |
 
-- **Tests.** `StalePolicyTest`: both one-way cases with three scorers, and the withdrawal, failed before. `DeliveryScenarioTest` killed the controller 2 ms after the commit, by when it used to have announced; it now waits for that announcement.
+- **Tests.** `StalePolicyTest`: both one-way cases with three scorers, and the withdrawal, failed before. `DeliveryScenarioTest` killed the controller 2 ms after the commit, by when it used to have announced; core4-2 changed that trigger.
 - **Cost.** One more round trip for each policy or retirement. A new message, and a value on tmpfs, only after `upgrade finalize`. If the controller dies between notice and announcement, old requests after that time get 503 until the next one starts.
 - **On processes.** With one and with two groups, 0.4.0 gave 627 and 96 wrong decisions among about 3,000 retries. This build gave none in two runs each.

@@ -37,8 +37,13 @@ class DeliveryScenarioTest {
           1000,
           scorer -> scorer.admin().setPolicy(new Policy(0, 0, 0.5f, null)).thenApply(_ -> true));
       simulator.waitUntil(
-          "the policy is committed",
-          () -> simulator.getMetadata().getEntries().containsKey("control.schema"),
+          "the policy's last commit before its announcement",
+          () ->
+              simulator.getMetadata().getEntries().containsKey("control.schema")
+                  && !simulator
+                      .getMetadata()
+                      .getEntries()
+                      .containsKey("control.schema-unannounced"),
           Scenario.TIMEOUT_MILLIS);
     } else {
       scenario.waitForAnnouncement();
@@ -47,13 +52,6 @@ class DeliveryScenarioTest {
     informedIds.add(controller.getId());
     scenario.partitionNodes(informedIds);
     simulator.runForMillis(2);
-    // A policy is announced one round trip after its commit.
-    simulator.waitUntil(
-        "the group has the change",
-        () ->
-            !changesPolicy
-                || cluster.getNode(groupIds.getFirst()).state().getSchema().countTimedChanges() > 0,
-        20);
     controller.kill();
     simulator.runForMillis(2000);
     PredictionRecord payment = createPayment();

@@ -7,10 +7,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import labeljoin.control.agent.AgentProtocol;
 import labeljoin.core.cluster.DeliveryPoll;
 import labeljoin.core.cluster.ProtocolVersions;
 import labeljoin.core.cluster.StateKeys;
+import labeljoin.core.config.Role;
 import labeljoin.core.format.Envelope;
 import labeljoin.core.record.Policy;
 import labeljoin.core.record.PredictionRecord;
@@ -22,6 +24,7 @@ import labeljoin.testkit.TestClusters;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An old request gets the decision of its own policy or 503, whoever has missed a change. */
 class StalePolicyTest {
@@ -162,6 +165,47 @@ class StalePolicyTest {
     assertThat(
             scenario.cluster.getNode(scorerId).state().getSchema().policies().getNewest().policy())
         .isNull();
+  }
+
+  /** The two silent scorers could have served an announced change, which would then stay. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void aChangeWithoutANoticeIsUndoneAlthoughScorersAreSilent(long seed) {
+    Scenario scenario = new Scenario(seed, 15);
+    Simulator simulator = scenario.simulator;
+    List<String> groupIds = listFirstGroup(scenario);
+    AtomicBoolean isCommitted = new AtomicBoolean();
+    simulator
+        .getNetwork()
+        .setFilter(
+            (_, _, endpoint, _) -> {
+              boolean isNotice = endpoint.equals(DeliveryPoll.NOTIFY_SCHEMA_CHANGE);
+              isCommitted.compareAndSet(false, isNotice);
+              return isNotice;
+            });
+    var _ = setPolicy(scenario, groupIds.getFirst());
+    for (int millis = 0; millis < 5000 && !isCommitted.get(); millis++) {
+      simulator.runForMillis(1);
+    }
+    assertThat(isCommitted).isTrue();
+    List<SimulatedMachine> coordinators =
+        scenario.listMachines(node -> node.hasRole(Role.COORDINATOR));
+    coordinators.forEach(SimulatedMachine::kill);
+    simulator.runForMillis(4000);
+    PredictionRecord payment = createPayment(simulator);
+    simulator.runForMillis(HORIZON_MILLIS + 10);
+    ScoreResult first =
+        scenario.cluster.callUntilAvailable(scorer -> scorer.batchScorer().score(payment));
+
+    groupIds.subList(1, 3).forEach(id -> simulator.getMachine(id).setPaused(true));
+    coordinators.forEach(machine -> scenario.cluster.start(machine.getId()));
+    simulator.runForMillis(10_000);
+    groupIds.subList(1, 3).forEach(id -> simulator.getMachine(id).setPaused(false));
+    simulator.runForMillis(5000);
+
+    ScoreResult retry =
+        scenario.cluster.callUntilAvailable(scorer -> scorer.batchScorer().score(payment));
+    assertThat(retry).isEqualTo(first);
   }
 
   /** A scorer of release 0.4.0 does not serve the notice. */

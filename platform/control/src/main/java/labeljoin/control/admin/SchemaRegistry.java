@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
@@ -57,6 +58,12 @@ public final class SchemaRegistry {
   /** Holds the schema before such a change, until that is in effect. */
   private static final String PREVIOUS_KEY = KEY + "-previous";
 
+  /**
+   * Exists from such a change's commit until two zones have its notice. From protocol version 6.
+   */
+  private static final String UNANNOUNCED_KEY = KEY + "-unannounced";
+
+  private static final Set<String> PENDING_KEYS = Set.of(PREVIOUS_KEY, UNANNOUNCED_KEY);
   private static final long RETRY_DELAY_MILLIS = 100;
   private static final Envelope ENVELOPE = new Envelope("LJSC", 3, 1);
 
@@ -93,7 +100,7 @@ public final class SchemaRegistry {
         .thenCompose(
             values ->
                 later != null && later.extendsSchema(decodeSchema(term, values))
-                    ? term.write(Map.of(KEY, ENVELOPE.encode(later)), Set.of(PREVIOUS_KEY))
+                    ? term.write(Map.of(KEY, ENVELOPE.encode(later)), PENDING_KEYS)
                         .thenApply(_ -> true)
                     : CompletableFuture.completedFuture(true));
   }
@@ -124,8 +131,11 @@ public final class SchemaRegistry {
                 term.publish(StateKeys.SCHEMA, schema);
                 return CompletableFuture.completedFuture(true);
               }
-              return SchemaRecovery.recoverSchema(
-                      term, ENVELOPE.decode(previous, Schema.class), schema)
+              Schema earlier = ENVELOPE.decode(previous, Schema.class);
+              return (values.containsKey(UNANNOUNCED_KEY)
+                      ? CompletableFuture.completedFuture(
+                          SchemaRecovery.undoChange(earlier, schema))
+                      : SchemaRecovery.recoverSchema(term, earlier, schema))
                   .thenCompose(
                       recovered -> {
                         setSchema(recovered);
@@ -299,13 +309,29 @@ public final class SchemaRegistry {
   }
 
   /**
-   * Returns whether two zones know of the change, and so refuse old requests that would lack it.
+   * Commits {@code schema}, and returns whether two zones know of its change, and so refuse old
+   * requests that would lack it. Until that is committed too, the next term undoes the change.
    */
-  private CompletableFuture<Boolean> notifyScorers(DeliveryPoll.SchemaNotice notice) {
-    return term.getProtocolVersion() < ProtocolVersions.RELEASE_0_4_1
-        ? CompletableFuture.completedFuture(true)
-        : callScorers(DeliveryPoll.NOTIFY_SCHEMA_CHANGE, notice)
-            .thenApply(DeliveryPoll::isAnsweredInTwoZones);
+  private CompletableFuture<Boolean> commitAndNotify(
+      Schema previous, Schema schema, long changeTime) {
+    Map<String, byte[]> values =
+        new TreeMap<>(
+            Map.of(KEY, ENVELOPE.encode(schema), PREVIOUS_KEY, ENVELOPE.encode(previous)));
+    if (term.getProtocolVersion() < ProtocolVersions.RELEASE_0_4_1) {
+      return term.write(values, Set.of()).thenApply(_ -> true);
+    }
+    values.put(UNANNOUNCED_KEY, new byte[] {1});
+    return term.write(values, Set.of())
+        .thenCompose(
+            _ ->
+                callScorers(
+                    DeliveryPoll.NOTIFY_SCHEMA_CHANGE,
+                    new DeliveryPoll.SchemaNotice(schema.countTimedChanges(), changeTime - 1)))
+        .thenCompose(
+            poll ->
+                poll.isAnsweredInTwoZones()
+                    ? term.write(Map.of(), Set.of(UNANNOUNCED_KEY)).thenApply(_ -> true)
+                    : CompletableFuture.completedFuture(false));
   }
 
   private <Q> CompletableFuture<DeliveryPoll> callScorers(Endpoint<Q, ?> endpoint, Q request) {
@@ -505,12 +531,7 @@ public final class SchemaRegistry {
     long changeTime = term.getEventTime() + context.getClusterClock().toEventDuration(leadMillis);
     change.accept(changeTime);
     Schema schema = getSchema();
-    return term.write(
-            Map.of(KEY, ENVELOPE.encode(schema), PREVIOUS_KEY, ENVELOPE.encode(previous)), Set.of())
-        .thenCompose(
-            _ ->
-                notifyScorers(
-                    new DeliveryPoll.SchemaNotice(schema.countTimedChanges(), changeTime - 1)))
+    return commitAndNotify(previous, schema, changeTime)
         .thenCompose(
             isNotified -> {
               if (!isNotified) {
@@ -559,7 +580,7 @@ public final class SchemaRegistry {
 
   private CompletableFuture<?> commitSchema() {
     Schema schema = getSchema();
-    return term.write(Map.of(KEY, ENVELOPE.encode(schema)), Set.of(PREVIOUS_KEY))
+    return term.write(Map.of(KEY, ENVELOPE.encode(schema)), PENDING_KEYS)
         .thenRun(() -> term.publish(StateKeys.SCHEMA, schema));
   }
 }
