@@ -12,5 +12,5 @@
 | Wait for the silent scorers, as a version does | Only a term can remove a dead scorer |
 | Send the notice before the commit | A current request of the outage would still get another decision later |
 
-- **Tests.** `StalePolicyTest.aChangeWithoutANoticeIsUndoneAlthoughScorersAreSilent` failed on its three seeds before. `DeliveryScenarioTest` cuts the controller off after the last commit before the announcement, which is now the second.
+- **Tests.** `StalePolicyTest.aChangeWithoutANoticeIsUndoneAlthoughScorersAreSilent` failed on its three seeds before. The tester's script passed once, in four rounds. `DeliveryScenarioTest` cuts the controller off after the last commit before the announcement, which is now the second.
 - **Cost.** One more commit for each policy or retirement. The mark is written only after `upgrade finalize`.

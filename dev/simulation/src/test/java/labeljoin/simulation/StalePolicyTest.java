@@ -12,6 +12,7 @@ import labeljoin.control.agent.AgentProtocol;
 import labeljoin.core.cluster.DeliveryPoll;
 import labeljoin.core.cluster.ProtocolVersions;
 import labeljoin.core.cluster.StateKeys;
+import labeljoin.core.config.NodeSpec;
 import labeljoin.core.config.Role;
 import labeljoin.core.format.Envelope;
 import labeljoin.core.record.Policy;
@@ -206,6 +207,67 @@ class StalePolicyTest {
     ScoreResult retry =
         scenario.cluster.callUntilAvailable(scorer -> scorer.batchScorer().score(payment));
     assertThat(retry).isEqualTo(first);
+  }
+
+  /** The separated two are two whole zones of their own membership. */
+  @ParameterizedTest
+  @CsvSource({"1, false", "2, true"})
+  void anAddedScorerCountsOnceTwoZonesKnowIt(long seed, boolean failsOver) {
+    Scenario scenario = new Scenario(seed, 9);
+    Simulator simulator = scenario.simulator;
+    List<String> groupIds = listFirstGroup(scenario);
+    List<String> separatedIds = groupIds.subList(1, 3);
+    scenario.partitionNodes(separatedIds);
+    NodeSpec added =
+        new NodeSpec(
+            "added",
+            simulator.getMachine(separatedIds.getFirst()).getSpec().zone(),
+            List.of(Role.SCORER),
+            "127.0.0.1",
+            9000);
+    simulator.addMachine(added);
+    for (String separatedId : separatedIds) {
+      simulator.getNetwork().block(separatedId, added.id());
+      simulator.getNetwork().block(added.id(), separatedId);
+    }
+    scenario.cluster.start(added.id());
+    simulator.runForMillis(5000);
+    if (failsOver) {
+      SimulatedMachine controller = scenario.findMachine("controller");
+      controller.kill();
+      scenario.cluster.start(controller.getId());
+      simulator.runForMillis(5000);
+    }
+    int version =
+        scenario
+            .cluster
+            .getNode(added.id())
+            .state()
+            .get(ServingProtocol.SCHEDULE)
+            .getNewestNumber();
+    var _ =
+        scenario.cluster.call(
+            added.id(), 20_000, scorer -> createModelAdmin(scorer).rollback(version - 1));
+    CompletableFuture<?> refused = setPolicy(scenario, added.id());
+    simulator.runForMillis(25_000);
+
+    assertThat(refused).isCompletedExceptionally();
+    assertThat(
+            scenario
+                .cluster
+                .getNode(added.id())
+                .state()
+                .get(ServingProtocol.SCHEDULE)
+                .getNewestNumber())
+        .isEqualTo(version);
+
+    simulator.getNetwork().heal();
+    simulator.runForMillis(5000);
+    separatedIds.forEach(id -> simulator.getMachine(id).kill());
+    simulator.runForMillis(3000);
+    CompletableFuture<?> accepted = setPolicy(scenario, added.id());
+    simulator.runForMillis(25_000);
+    assertThat(accepted).isCompleted().isNotCompletedExceptionally();
   }
 
   /** A scorer of release 0.4.0 does not serve the notice. */

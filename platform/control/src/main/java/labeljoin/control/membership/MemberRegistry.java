@@ -74,12 +74,14 @@ public final class MemberRegistry {
   private final Set<String> removedIds = new HashSet<>();
   private final Set<String> changingIds = new HashSet<>();
   private final Map<String, Long> referenceSyncMillisByZone = new TreeMap<>();
-  private List<Membership.Member> publishedMembers = List.of();
+  private final NewScorers newScorers;
+  private Membership publishedMembership = new Membership(List.of());
   private CompletableFuture<?> lastCommit = CompletableFuture.completedFuture(true);
   private long tickCount;
 
   public MemberRegistry(Term term) {
     this.term = term;
+    newScorers = new NewScorers(term);
   }
 
   /**
@@ -88,7 +90,9 @@ public final class MemberRegistry {
    * @param lastKnown this node's view from the previous term, which says who was up
    */
   public CompletableFuture<?> loadMembers(Membership lastKnown) {
-    return term.read(KEY_PREFIX)
+    return newScorers
+        .loadIds()
+        .thenCompose(_ -> term.read(KEY_PREFIX))
         .thenAccept(
             values -> {
               for (NodeSpec node : term.getContext().getCluster().initialNodes()) {
@@ -267,7 +271,7 @@ public final class MemberRegistry {
   }
 
   private CompletableFuture<?> commitReplacement(NodeState node, NodeSpec replacement) {
-    return commitMember(
+    return commitNewMachine(
         new StoredMember(replacement, node.draining, false, false),
         () -> {
           term.getContext().getNetwork().addNode(replacement);
@@ -380,7 +384,7 @@ public final class MemberRegistry {
               + spec.id()
               + " cannot join with the role coordinator; init fixes the coordinators");
     }
-    return commitMember(
+    return commitNewMachine(
         new StoredMember(spec, false, false, false),
         () -> {
           term.getContext().getNetwork().addNode(spec);
@@ -405,6 +409,13 @@ public final class MemberRegistry {
               + " is a coordinator, which cannot be drained or removed; `labeljoin nodes replace` moves it to another machine");
     }
     return node;
+  }
+
+  private CompletableFuture<?> commitNewMachine(StoredMember member, Runnable applyChange) {
+    if (!changingIds.contains(member.spec().id())) {
+      newScorers.addNode(member.spec());
+    }
+    return commitMember(member, applyChange);
   }
 
   private CompletableFuture<?> commitMember(StoredMember member, Runnable applyChange) {
@@ -480,6 +491,9 @@ public final class MemberRegistry {
         term.getAgreedClock().removeNode(node.spec.id());
       }
     }
+    if (changingIds.isEmpty()) {
+      newScorers.removeKnownScorers(nodes.values());
+    }
     if (++tickCount % (1 + nodes.size() / MEMBERS_PER_PUBLICATION_TICK) == 0) {
       publishMembership();
       publishHealth();
@@ -487,10 +501,12 @@ public final class MemberRegistry {
   }
 
   private void publishMembership() {
-    List<Membership.Member> members = nodes.values().stream().map(NodeState::toMember).toList();
-    if (!members.equals(publishedMembers)) {
-      publishedMembers = members;
-      term.publish(StateKeys.MEMBERSHIP, new Membership(members));
+    Membership membership =
+        new Membership(
+            nodes.values().stream().map(NodeState::toMember).toList(), newScorers.getIds());
+    if (!membership.equals(publishedMembership)) {
+      publishedMembership = membership;
+      term.publish(StateKeys.MEMBERSHIP, membership);
       term.publish(
           StateKeys.REMOVED_NODES, new RemovedNodes(removedIds.stream().sorted().toList()));
     }

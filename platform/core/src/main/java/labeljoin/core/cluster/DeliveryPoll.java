@@ -81,9 +81,10 @@ public record DeliveryPoll(
   public static List<NodeSpec> sampleLiveScorers(ControllerTerm term) {
     Map<String, Integer> countsByZone = new HashMap<>();
     List<NodeSpec> scorers = new ArrayList<>();
-    for (Membership.Member member :
-        Objects.requireNonNull(term.get(StateKeys.MEMBERSHIP)).getMembers(Role.SCORER)) {
+    Membership membership = Objects.requireNonNull(term.get(StateKeys.MEMBERSHIP));
+    for (Membership.Member member : membership.getMembers(Role.SCORER)) {
       if (member.up()
+          && !membership.newScorerIds().contains(member.spec().id())
           && countsByZone.merge(member.spec().zone(), 1, Integer::sum) <= SAMPLE_COUNT_PER_ZONE) {
         scorers.add(member.spec());
       }

@@ -1,13 +1,29 @@
 package labeljoin.core.cluster;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import labeljoin.core.config.NodeSpec;
 import labeljoin.core.config.Role;
 
-/** The cluster's nodes, sorted by id. A removed node is not listed. */
-public record Membership(List<Member> members) {
+/**
+ * The cluster's nodes, sorted by id. A removed node is not listed.
+ *
+ * @param newScorerIds those that count in no {@link DeliveryPoll} yet, since two zones' scorers may
+ *     not know them
+ */
+public record Membership(
+    List<Member> members, @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> newScorerIds) {
   private static final int LARGE_MEMBER_COUNT = 24;
+
+  public Membership {
+    newScorerIds = Objects.requireNonNullElse(newScorerIds, List.of());
+  }
+
+  public Membership(List<Member> members) {
+    this(members, List.of());
+  }
 
   /**
    * A node as the controller sees it.
