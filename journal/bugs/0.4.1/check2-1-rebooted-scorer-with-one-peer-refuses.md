@@ -41,7 +41,7 @@ The refusal was wider than condition 2 in two ways.
 The cases that must score failed without these fixes. Both wait for `upgrade finalize`: `log.relay-view` and `log.read-groups` are new calls, and `Update.groupsConfirmed` is false until then.
 A longer chain of relays is not tried. The status of a scorer that still refuses now names `nodes confirm`.
 
-`StaleStateTest`, `WatermarkScenarioTest` and `ModelServingTest` reboot two scorers with every other node off, which is run Z. So they keep their calls of `confirmDisk`.
+`StaleStateTest`, `WatermarkScenarioTest` and `ModelServingTest` reboot two scorers with every other node off, which is run Z. So the cases that write keep their calls of `confirmDisk`, without which they still fail. Two cases of `StaleStateTest` have their original form again.
 
 ## Options
 
@@ -78,4 +78,4 @@ The attempt was undone. It changes neither core2-1, which involves no seal, nor 
 
 `LostSealScenarioTest.scoresAfterARebootWithOnePeerAndNoCoordinator` states the promise and is expected to fail. Its control, with a restart of the process, passes.
 `LostSealTest.formsNoQuorumWithAMemberThatMissedTheSeal` has run Y, and must keep passing. A fix also changes `LostSealTest.needsOnlyOnePeerAfterTheOperatorHasConfirmedARebootedDisk`, which requires today's refusal,
-and removes the calls of `confirmDisk` from `StaleStateTest.runWithoutTwoScorers` and `WatermarkScenarioTest.scorersConfirmEachOthersClocksWithoutAController`.
+and removes the calls of `confirmDisk` from `StaleStateTest` and `WatermarkScenarioTest.scorersConfirmEachOthersClocksWithoutAController`.

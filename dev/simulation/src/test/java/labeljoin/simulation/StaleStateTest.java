@@ -81,7 +81,8 @@ class StaleStateTest {
 
   @Test
   void aWatermarkOfTwoScorersThatMissedAResizeCountsOnlyForItsPartition() {
-    runWithoutTwoScorers(scorer -> scorer.admin().resizeSource(0, 2));
+    runWithoutTwoScorers(scorer -> scorer.admin().resizeSource(0, 2)).forEach(cluster::confirmDisk);
+    simulator.runForMillis(1000);
     long watermark = simulator.getEventTime() - 1000;
     assertThat(awaitErrorCode(sendWatermark(0))).isNull();
 
@@ -207,8 +208,9 @@ class StaleStateTest {
     assertThat(simulator.runUntil(() -> !state.isSyncedWithPeers(), TIMEOUT_MILLIS)).isFalse();
   }
 
-  /** Afterwards only two scorers run, which both were down during {@code command}. */
-  private void runWithoutTwoScorers(Function<SimulatedScorer, CompletableFuture<?>> command) {
+  /** Afterwards only the two returned scorers run, which were down during {@code command}. */
+  private List<String> runWithoutTwoScorers(
+      Function<SimulatedScorer, CompletableFuture<?>> command) {
     String staleZone = simulator.getMachine(staleId).getSpec().zone();
     String peerId =
         cluster.getScorerIds().stream()
@@ -220,8 +222,8 @@ class StaleStateTest {
     cluster.callUntilAvailable(scorer -> command.apply(scorer).thenApply(_ -> true));
     simulator.getMachines().forEach(SimulatedMachine::losePower);
     staleIds.forEach(cluster::start);
-    staleIds.forEach(cluster::confirmDisk);
     simulator.runForMillis(5000);
+    return staleIds;
   }
 
   private void startOtherNodes() {
