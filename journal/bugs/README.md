@@ -48,7 +48,7 @@ By ID. The sections after this one have the earlier releases' bugs.
 - [core2-4: `clock confirm` made the next attempt of a recent payment late](0.4.1/core2-4-attempt-after-clock-confirm.md)
 - [core2-5: an attempt overwrote another use of its id in the aggregates](0.4.1/core2-5-attempt-overwrites-other-use.md)
 - [core2-6: with `--log-dir`, a recovered copy never formed a quorum](0.4.1/core2-6-recovered-copy-with-newer-log-directory.md)
-- [core2-7: a congested link to the controller's node stops the join (open)](0.4.1/core2-7-congested-controller-stops-the-join.md)
+- [core2-7: a congested link to the controller's node stopped the join](0.4.1/core2-7-congested-controller-stops-the-join.md)
 - [core3-1: when a partition ended, an old request got the previous policy's decision](0.4.1/core3-1-old-request-gets-previous-policy.md)
 - [core3-2: `policy set` succeeded although two of three scorers could not learn of it](0.4.1/core3-2-policy-passes-undelivered-scorers.md)
 - [core4-1: a pushed version hid a missing policy](0.4.1/core4-1-pushed-version-hides-a-policy.md)

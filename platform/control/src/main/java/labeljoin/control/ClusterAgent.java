@@ -87,6 +87,7 @@ public final class ClusterAgent implements ClusterState {
 
   private boolean searching;
   private volatile boolean controllerDown;
+  private volatile boolean linkCongested;
 
   /** False in a restored cluster while this node has only the initial features or sources. */
   private volatile boolean hasRestoredState;
@@ -203,6 +204,15 @@ public final class ClusterAgent implements ClusterState {
   /** Sets {@link StateKeys#NODE_STOPPING}. */
   public void markStopping() {
     loop.execute(() -> stateEntries.setLocalValue(StateKeys.NODE_STOPPING, true));
+  }
+
+  /** Sets {@link Heartbeat#linkCongested}. */
+  public void setLinkCongested(boolean isCongested) {
+    linkCongested = isCongested;
+  }
+
+  public boolean isLinkCongested() {
+    return linkCongested;
   }
 
   /** Returns the state entries that a newer peer had given this copy of a data directory. */
@@ -377,7 +387,8 @@ public final class ClusterAgent implements ClusterState {
             version,
             storage.areStateEntriesStored(),
             hold,
-            getMembership().isLarge());
+            getMembership().isLarge(),
+            linkCongested);
     return context
         .getNetwork()
         .call(nodeId, AgentProtocol.HEARTBEAT, heartbeat, timeoutMillis, loop);

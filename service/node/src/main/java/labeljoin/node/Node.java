@@ -34,6 +34,7 @@ import labeljoin.node.backup.BackupCoordinator;
 import labeljoin.node.backup.CopyRecovery;
 import labeljoin.node.erasure.ErasureCoordinator;
 import labeljoin.node.erasure.ErasureProtocol;
+import labeljoin.node.role.LinkCheck;
 import labeljoin.node.role.RoleHandover;
 import labeljoin.node.role.RoleSupervisor;
 import labeljoin.node.role.SupervisedCuts;
@@ -59,7 +60,7 @@ public record Node(
    * alone.
    */
   public static Node start(
-      NodeContext context, Function<ClusterState, MetadataStore> openMetadataStore) {
+      NodeContext context, Function<ClusterAgent, MetadataStore> openMetadataStore) {
     NodeSpec self = context.getSelf();
     ClusterAgent state = ClusterAgent.start(context);
     MemberCheck.serveEndpoints(context);
@@ -111,6 +112,7 @@ public record Node(
     if (self.hasRole(Role.COORDINATOR)) {
       ClusterMetrics.register(context, state);
       HighestVersion.start(context);
+      LinkCheck.start(context, state);
       supervisor.startRole("archive", ArchiveReplica::start);
       MetadataStore store = openMetadataStore.apply(state);
       supervisor.startRole(

@@ -162,7 +162,11 @@ public final class NodeProcess implements AutoCloseable {
                         dataDirectory,
                         state,
                         new ZooKeeperService.Ensemble(
-                            boundSelf.host(), tls, guard::listCoordinators, guard::isForked))
+                            boundSelf.host(),
+                            tls,
+                            guard::listCoordinators,
+                            guard::isForked,
+                            state::isLinkCongested))
                     .getMetadataStore());
     guard.setState(node.state(), network);
     firstStartCheck.setState(node.state());

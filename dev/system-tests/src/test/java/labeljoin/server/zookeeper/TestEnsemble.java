@@ -65,6 +65,7 @@ final class TestEnsemble implements AutoCloseable {
   private final Map<Integer, MetadataHistory> historiesByIndex = new TreeMap<>();
   private final Map<Integer, RuntimeStore> runtimeStoresByIndex = new TreeMap<>();
   private final Set<Integer> startedIndexes = new HashSet<>();
+  private final Set<Integer> congestedIndexes = ConcurrentHashMap.newKeySet();
   private final Set<Integer> stalledIndexes = ConcurrentHashMap.newKeySet();
   private final AtomicLong rememberedZxid = new AtomicLong();
   private final PeerNetwork observer;
@@ -129,11 +130,16 @@ final class TestEnsemble implements AutoCloseable {
                       node.host(),
                       null,
                       () -> context.getCluster().getInitialNodes(Role.COORDINATOR),
-                      _ -> false))));
+                      _ -> false,
+                      () -> congestedIndexes.contains(index)))));
     }
   }
 
   /** Reports a hung disk call to server {@code index}, and blocks its supervisor thread. */
+  void markLinkCongested(int index) {
+    congestedIndexes.add(index);
+  }
+
   void stallDisk(int index) {
     stalledIndexes.add(index);
   }

@@ -372,6 +372,27 @@ class ZooKeeperServiceTest {
     assertThat(ensemble.readValues(2)).containsOnlyKeys("first", "second");
   }
 
+  /** With equal databases, the server with the highest index wins the first election. */
+  @Test
+  void electsAnotherLeaderIfTheLeadersLinkIsCongested() throws Exception {
+    ensemble.stopServers(0, 1, 2);
+    for (int index = 0; index < 2; index++) {
+      deleteTree(ensemble.getDataDirectory(index));
+      copyTree(ensemble.getDataDirectory(2), ensemble.getDataDirectory(index));
+    }
+    ensemble.startServers(0, 2);
+    ensemble.writeValue(0, "second", "2");
+    ensemble.startServers(1);
+    ensemble.writeValue(1, "third", "3");
+    long epoch = readEpoch(0);
+
+    ensemble.markLinkCongested(2);
+
+    TestEnsemble.waitUntil("another server leads", () -> readEpoch(0) > epoch);
+    ensemble.writeValue(0, "fourth", "4");
+    assertThat(ensemble.readValues(2)).containsOnlyKeys("first", "second", "third", "fourth");
+  }
+
   @Test
   void stopsAServerWhileItsDiskIsStalled() throws Exception {
     ensemble.stallDisk(1);

@@ -40,6 +40,7 @@ public final class AgentProtocol {
    * @param stored whether the durable state entries of {@code version} are on its disk
    * @param hold whether the reply should wait for a change
    * @param longHold whether it may wait for {@link Timeouts#LARGE_HEARTBEAT_MILLIS}
+   * @param linkCongested whether the node asks to count as down; release 0.4.0 omits it
    */
   public record Heartbeat(
       NodeSpec spec,
@@ -52,7 +53,8 @@ public final class AgentProtocol {
       Version version,
       boolean stored,
       boolean hold,
-      boolean longHold) {}
+      boolean longHold,
+      boolean linkCongested) {}
 
   /**
    * StateKeys that the caller lacks.

@@ -59,7 +59,9 @@ final class NodeState {
   }
 
   boolean isUp() {
-    return remainingMillis > 0 && unansweredMillis < Timeouts.ONE_WAY_DOWN_MILLIS;
+    return remainingMillis > 0
+        && unansweredMillis < Timeouts.ONE_WAY_DOWN_MILLIS
+        && (heartbeat == null || !heartbeat.linkCongested());
   }
 
   /** Returns whether to send a check now. Without heartbeats the node is down anyway. */

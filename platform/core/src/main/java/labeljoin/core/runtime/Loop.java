@@ -14,6 +14,7 @@ public enum Loop {
   JOIN_SCAN(Priority.BACKGROUND),
   SUPERVISOR(Priority.INTERACTIVE),
   HANDOVER(Priority.INTERACTIVE),
+  LINK_CHECK(Priority.INTERACTIVE),
 
   // A scorer.
   LOG(Priority.SCORING),

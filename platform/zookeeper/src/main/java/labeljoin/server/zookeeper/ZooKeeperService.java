@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import labeljoin.core.ServiceException;
@@ -55,12 +56,14 @@ public final class ZooKeeperService implements AutoCloseable {
    * @param tls if not null, every port requires a coordinator's certificate
    * @param coordinators returns them in a fixed order; a change restarts the server
    * @param isForked tests whether a node id has another branch of the metadata history
+   * @param isLinkCongested whether this node's link passes too little data for a leader
    */
   public record Ensemble(
       String bindHost,
       @Nullable NodeTls tls,
       Supplier<List<NodeSpec>> coordinators,
-      Predicate<String> isForked) {}
+      Predicate<String> isForked,
+      BooleanSupplier isLinkCongested) {}
 
   private final NodeContext context;
   private final ClusterState state;
@@ -320,7 +323,8 @@ public final class ZooKeeperService implements AutoCloseable {
     }
     if (reason != null) {
       stopPeer(runningPeer, reason, null);
-    } else if (waitReason != null && objections.isUnreachableForMajority()) {
+    } else if ((waitReason != null && objections.isUnreachableForMajority())
+        || (runningPeer.hasWonElection() && ensemble.isLinkCongested().getAsBoolean())) {
       stopPeer(runningPeer, REJECTION_REASON, Reason.UNREACHABLE);
     } else if (waitReason != null && runningPeer.hasWonElection()) {
       loop.onComplete(
