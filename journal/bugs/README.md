@@ -60,6 +60,7 @@ By ID. The sections after this one have the earlier releases' bugs.
 - [D6: a manual watermark passed a rejected Kafka message](0.4.1/D6-manual-watermark-passes-a-hold.md)
 - [D9: a merchant stayed blocked for weeks after its attack had ended (partly open)](0.4.1/D9-ended-attack-stays-blocked.md)
 - [disk-1: a disk without space for one checkpoint had no exit](0.4.1/disk-1-no-space-for-a-checkpoint.md)
+- [disk-2: erased rows stayed in aggregates that had no space for a merge (partly open)](0.4.1/disk-2-no-space-for-a-merge.md)
 - [erasure-14: a later write of an erased id counted in the aggregates (partly open)](0.4.1/erasure-14-discarded-write-counts.md)
 - [estimate-1 and quality-1: precision and recall missed if the delay depends on features](0.4.1/estimate-1-delay-depends-on-the-risk.md)
 - [estimate-2, training-8: a declined attack took the nowcast to 1, and publishing stopped](0.4.1/estimate-2-declined-attack-stops-publishing.md)
@@ -109,6 +110,7 @@ By ID. The sections after this one have the earlier releases' bugs.
 - [public-7: a local time in a clock change was guessed](0.4.1/public-7-repeated-local-hour.md)
 - [quality-3: a source's closed days biased a week's fraud rate](0.4.1/quality-3-closed-days-bias-the-fraud-rate.md)
 - [quality-4: a sampled report's `payment_count` was an estimate (partly open)](0.4.1/quality-4-payment-count-is-an-estimate.md)
+- [ready-1: a scorer that started while the join was down was not ready for 20 s](0.4.1/ready-1-readiness-waits-for-the-join.md)
 - [record-1: the example carried another reply than the caller got](0.4.1/record-1-example-has-another-reply.md)
 - [record-2: a policy took effect without the scorers](0.4.1/record-2-policy-takes-effect-without-scorers.md)
 - [record-3: an old request got the previous version](0.4.1/record-3-old-request-gets-previous-version.md)

@@ -43,7 +43,7 @@ The cost is that a copy answers 4 s after its start at the earliest, and only on
 
 The readiness probe of a `ScoreBatches` stream waited for that too. So after all scorers had restarted while the join was down, the Java client sent no batch for 20 s, although HTTP calls were scored.
 The probe now passes while no controller or no joiner is up. `/readyz` still waits (ready-1): `cluster start` on an existing cluster and rolling restarts rely on it for values that are not missing,
-and a slow election looks like a controller's outage.
+and a slow election looks like a controller's outage. [Release 0.4.1 separates the two.](../bugs/0.4.1/ready-1-readiness-waits-for-the-join.md)
 
 ## What the tests detect
 

@@ -23,5 +23,5 @@
   | Never delete a serving copy | Copies can be most of the disk. A retirement builds new ones first, so that disk would have no exit |
 
 - **Tests.** `FullDiskTest.aBuildThatDoesNotFitWaitsAndTheServingCopiesStay` and `servingCopiesYieldToScoringAndARetirementBringsValuesBack`; `CopyEvictionTest`; `HashStoreTest.aMergeUsesOnlySpareDiskSpaceAndIsRepeatedOnceItFits`.
-- **Cost.** A disk that is full for 5 s, for whatever reason, loses its copies, and rebuilds them from the join. While a shard's runs do not fit once more, its expired and erased rows stay on the disk, although no value counts them.
+- **Cost.** A disk that is full for 5 s, for whatever reason, loses its copies, and rebuilds them from the join. While a shard's runs do not fit once more, its expired and erased rows stayed on the disk, which is [disk-2](disk-2-no-space-for-a-merge.md).
   The wait reason `aggregates_disk_full` is sent from protocol version 6 on.

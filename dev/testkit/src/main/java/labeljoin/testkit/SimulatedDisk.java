@@ -139,6 +139,16 @@ public final class SimulatedDisk {
     return files.values().stream().distinct().mapToLong(SimulatedFile::getSize).sum();
   }
 
+  /** Returns the size of the files whose paths start with {@code prefix}. */
+  public long getUsedBytes(String prefix) {
+    return files.entrySet().stream()
+        .filter(file -> file.getKey().startsWith(prefix))
+        .map(Map.Entry::getValue)
+        .distinct()
+        .mapToLong(SimulatedFile::getSize)
+        .sum();
+  }
+
   private long computeUsableBytes() {
     if (full) {
       return 0;

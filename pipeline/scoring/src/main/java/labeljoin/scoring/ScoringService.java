@@ -46,6 +46,9 @@ public final class ScoringService {
 
   private final NodeContext context;
 
+  /** Stays true, since the join's return would otherwise make all restarted scorers unready. */
+  private volatile boolean hasStarted;
+
   public ScoringService(
       NodeContext context,
       ClusterState state,
@@ -90,21 +93,18 @@ public final class ScoringService {
     return new BatchScorer(this, executor);
   }
 
-  /** Returns whether this scorer {@link #acceptsTraffic}, and another zone may now be stopped. */
-  public boolean isReady() {
-    return acceptsTraffic() && areAggregatesReady();
-  }
-
   /**
    * Returns whether a request can be scored and logged now, without waiting for a peer. Clients
    * avoid a scorer whose aggregates catch up, unless that has to wait for the join (promise 5).
    */
-  public boolean acceptsTraffic() {
-    return log.isWritable() && models.isFresh() && (areAggregatesReady() || isJoinDown());
-  }
-
-  private boolean areAggregatesReady() {
-    return aggregates == null || aggregates.isReady();
+  public boolean isReady() {
+    if (!log.isWritable() || !models.isFresh()) {
+      return false;
+    }
+    if (!hasStarted && (aggregates == null || aggregates.isReady() || isJoinDown())) {
+      hasStarted = true;
+    }
+    return hasStarted;
   }
 
   private boolean isJoinDown() {

@@ -25,7 +25,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No fault makes an aggregate wrong, and no single one makes it missing. */
 class AggregateFaultTest {
@@ -102,40 +101,36 @@ class AggregateFaultTest {
     assertThat(traffic.checkRecords()).isEmpty();
   }
 
-  /** The Java client sends no batch to a scorer that does not accept traffic. */
+  /** Neither a load balancer nor the Java client sends requests to a scorer that is not ready. */
   @ParameterizedTest
   @EnumSource(names = {"JOINER", "COORDINATOR"})
-  void restartedScorersAcceptTrafficWhileTheJoinIsDown(Role stoppedRole) {
+  void restartedScorersAreReadyWhileTheJoinIsDownAndAfterItsReturn(Role stoppedRole) {
     String scorerId = restartScorersWithout(stoppedRole);
 
-    assertThat(fixture.cluster.getScorer(scorerId).scoring().acceptsTraffic()).isTrue();
+    SimulatedMachine scorer = simulator.getMachine(scorerId);
+    assertThat(isReady(scorer)).isTrue();
+
+    listMachines(node -> node.hasRole(stoppedRole))
+        .forEach(machine -> fixture.cluster.start(machine.getId()));
+
+    assertThat(simulator.runUntil(() -> !isReady(scorer), 10_000)).isFalse();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "ready-1: readiness waits 20 s for the aggregates, since it also gates restarts",
-      withExceptions = AssertionError.class)
-  void restartedScorersAreReadyWhileTheJoinIsDown() {
-    String scorerId = restartScorersWithout(Role.COORDINATOR);
-
-    assertThat(fixture.cluster.getScorer(scorerId).scoring().isReady()).isTrue();
-  }
-
-  @Test
-  void aRestartedScorerAcceptsNoTrafficUntilItsCopiesHaveCaughtUp() {
+  void aRestartedScorerIsNotReadyUntilItsCopiesHaveCaughtUp() {
     startCluster(4, 9);
     SimulatedMachine machine = listMachines(node -> node.hasRole(Role.SCORER)).getFirst();
     machine.kill();
     fixture.cluster.start(machine.getId());
 
-    simulator.waitUntil(
-        "the scorer accepts traffic",
-        () ->
-            fixture.cluster.getScorerIds().contains(machine.getId())
-                && fixture.cluster.getScorer(machine.getId()).scoring().acceptsTraffic(),
-        TIMEOUT_MILLIS);
+    simulator.runForMillis(2000);
+    assertThat(machine.getProcess().getMetrics().getValue("aggregate_unsynced_copies"))
+        .isPositive();
+    assertThat(isReady(machine)).isFalse();
 
-    assertThat(isReady(machine)).isTrue();
+    simulator.waitUntil("the scorer is ready", () -> isReady(machine), TIMEOUT_MILLIS);
+
+    assertThat(machine.getProcess().getMetrics().getValue("aggregate_unsynced_copies")).isZero();
   }
 
   /** Returns a scorer's id, once a failover's time has passed since the restart. */

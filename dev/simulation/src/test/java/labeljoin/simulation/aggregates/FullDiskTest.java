@@ -3,6 +3,8 @@ package labeljoin.simulation.aggregates;
 import static labeljoin.simulation.aggregates.AggregateCluster.TIMEOUT_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -13,16 +15,19 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import labeljoin.aggregates.placement.Placement;
 import labeljoin.core.cluster.WaitReason;
+import labeljoin.core.limits.DiskBudget.Use;
 import labeljoin.core.runtime.Endpoint;
 import labeljoin.node.erasure.ErasureProtocol;
 import labeljoin.simulation.SimulatedCluster;
 import labeljoin.testkit.SimulatedMachine;
+import labeljoin.testkit.SimulatedProcess;
 import labeljoin.testkit.Simulator;
 import labeljoin.workload.api.Label;
 import labeljoin.workload.api.LabelBatch;
 import labeljoin.workload.api.ScoreRequest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -164,6 +169,71 @@ class FullDiskTest {
     assertThat(countRoleFailures()).isZero();
   }
 
+  /** The deadline is an eighth of the retention, which lasts 90 s. */
+  @ParameterizedTest
+  @CsvSource({"1, false", "2, false", "3, true"})
+  void erasedRowsLeaveACopyThatHasNoSpaceForAMerge(long seed, boolean losesZone) {
+    startCluster(seed, 1, "30d");
+    sendPayments(3000, 5);
+    simulator.runForMillis(40_000);
+    Map<SimulatedMachine, byte[]> largestRuns = new HashMap<>();
+    for (SimulatedMachine machine : simulator.getMachines()) {
+      byte[] run =
+          listAggregateFiles(machine).stream()
+              .max(Comparator.comparingInt(content -> content.length))
+              .orElseThrow();
+      largestRuns.put(machine, run);
+      limitAggregateBytes(machine, countAggregateBytes(machine) + run.length * 3 / 4);
+    }
+
+    for (int index = 0; index < 20; index++) {
+      erasePrediction("r" + index);
+    }
+    if (losesZone) {
+      SimulatedMachine lost = simulator.getMachine("n3");
+      lost.kill();
+      largestRuns.remove(lost);
+    }
+    int firstIndex = paymentCount;
+    sendPayments(180, 500);
+
+    largestRuns.forEach(
+        (machine, run) ->
+            assertThat(
+                    listAggregateFiles(machine).stream().anyMatch(file -> Arrays.equals(file, run)))
+                .as("%s has its earlier run", machine.getId())
+                .isFalse());
+    cluster.flush();
+    // Without a third copy, values are missing during a rebuild, but not in the first turns.
+    for (int index = firstIndex; index < (losesZone ? firstIndex + 60 : paymentCount); index++) {
+      assertThat(fixture.readAggregates("r" + index).getFirst()).containsEntry("count0", 0.0);
+    }
+    assertThat(hasWaitReason(WaitReason.Code.AGGREGATES_DISK_FULL)).isFalse();
+  }
+
+  private static List<byte[]> listAggregateFiles(SimulatedMachine machine) {
+    return machine.getDisk().takeSnapshot().entrySet().stream()
+        .filter(file -> file.getKey().startsWith("aggregates/"))
+        .map(Map.Entry::getValue)
+        .toList();
+  }
+
+  /** Leaves {@code byteCount} to the aggregates, whatever the other writers store or delete. */
+  private void limitAggregateBytes(SimulatedMachine machine, long byteCount) {
+    if (!machine.isRunning()) {
+      return;
+    }
+    SimulatedProcess process = machine.getProcess();
+    long otherBytes = machine.getDisk().getUsedBytes() - countAggregateBytes(machine);
+    long reserveBytes = process.getDiskBudget().getReserveBytes(Use.DERIVED_DATA);
+    machine.getDisk().setCapacityBytes(otherBytes + reserveBytes + byteCount);
+    simulator.scheduleMillis(20, () -> limitAggregateBytes(machine, byteCount));
+  }
+
+  private static long countAggregateBytes(SimulatedMachine machine) {
+    return machine.getDisk().getUsedBytes("aggregates/");
+  }
+
   private void startCluster(long seed, int aggregateCount, String retention) {
     List<String> features =
         IntStream.range(0, KEY_COUNT)
@@ -299,11 +369,16 @@ class FullDiskTest {
           new ScoreRequest("r" + paymentCount++, simulator.getEventTime(), "m", features, 0);
       calls[index] =
           cluster
-              .score(cluster.chooseScorer(), request, CALL_TIMEOUT_MILLIS)
+              .score(chooseRunningScorer(), request, CALL_TIMEOUT_MILLIS)
               .handle((_, failure) -> failureCount += failure == null ? 0 : 1);
       simulator.runForMillis(periodMillis);
     }
     simulator.await(CompletableFuture.allOf(calls).thenApply(_ -> true), TIMEOUT_MILLIS);
+  }
+
+  private String chooseRunningScorer() {
+    String nodeId = cluster.chooseScorer();
+    return simulator.getMachine(nodeId).isRunning() ? nodeId : chooseRunningScorer();
   }
 
   private String createText(int byteCount) {

@@ -57,6 +57,9 @@ public final class CopyHost {
     boolean isEvicted;
     @Nullable SlotCopy copy;
 
+    /** The last turn for a rebuild that this copy has left out, since a peer needed it. */
+    long skippedPeriodNumber = Long.MIN_VALUE;
+
     /** Completes once the last copy that was stopped no longer uses the stores. */
     CompletableFuture<?> stopped = CompletableFuture.completedFuture(true);
 
@@ -102,6 +105,7 @@ public final class CopyHost {
   private int stoppingCount;
   private long epoch = -1;
   private boolean isReporting;
+  private boolean hasBeenReady;
   private Health health = Health.GOOD;
   private volatile int unsyncedCount;
   private volatile int buildingCount;
@@ -265,7 +269,12 @@ public final class CopyHost {
     for (HashStore store : shardStores) {
       shards.add(
           new CopyShard(
-              copyContext, assignment.shardLoops.get(shards.size()), allSeries, store, onDamage));
+              copyContext,
+              assignment.shardLoops.get(shards.size()),
+              allSeries,
+              store,
+              onDamage,
+              periodNumber -> scope.execute(() -> replaceSweep(assignment, periodNumber))));
     }
     SlotCopy copy =
         new SlotCopy(
@@ -279,6 +288,27 @@ public final class CopyHost {
     configureCopy(assignment, view.getPlacement());
     copy.start();
     copy.followCut(state.getJoinedCut());
+  }
+
+  /**
+   * Removes expired and erased rows by a rebuild, which needs no space for a second version of the
+   * files. A slot's copies take turns, so that two keep answering. One turn at most is left out,
+   * which keeps the erasure deadline.
+   */
+  private void replaceSweep(Assignment assignment, long periodNumber) {
+    List<String> nodeIds = assignment.slot.nodeIds();
+    SlotCopy copy = assignment.copy;
+    if (copy == null
+        || Math.floorMod(periodNumber, nodeIds.size()) != nodeIds.indexOf(context.getSelf().id())) {
+      return;
+    }
+    boolean arePeersInSync =
+        copy.isReady() && copy.listSyncedPeerIds().size() == nodeIds.size() - 1;
+    if (arePeersInSync || assignment.skippedPeriodNumber == periodNumber - nodeIds.size()) {
+      rebuildCopy(assignment, assignment.shardStores, "whose merge of all runs lacks disk space");
+    } else {
+      assignment.skippedPeriodNumber = periodNumber;
+    }
   }
 
   private void rebuildCopy(Assignment assignment, List<HashStore> shardStores, String reason) {
@@ -339,7 +369,7 @@ public final class CopyHost {
   private List<WaitReason> listWaitReasons() {
     String nodeId = context.getSelf().id();
     List<WaitReason> reasons = new ArrayList<>();
-    if (unsyncedCount > 0) {
+    if (unsyncedCount > 0 || !hasBeenReady) {
       reasons.add(WaitReason.Code.AGGREGATES_UNSYNCED.createReason(nodeId));
     }
     if ((servingEviction.isEvicted() || newEviction.isEvicted())
@@ -437,6 +467,11 @@ public final class CopyHost {
             .toList();
     usedMemoryBytes = copies.stream().mapToLong(SlotCopy::getMemoryBytes).sum();
     usedDiskBytes = copies.stream().mapToLong(SlotCopy::getDiskBytes).sum();
+    if (listAssignments(placement.listWrittenLayouts()).stream()
+        .allMatch(item -> item.copy != null && item.copy.isReady())) {
+      hasBeenReady = true;
+      onReady.run();
+    }
     Health current =
         new Health(
             serving.stream()
@@ -447,10 +482,6 @@ public final class CopyHost {
     if (!current.equals(health)) {
       health = current;
       state.reportHealth("aggregates", current);
-    }
-    if (listAssignments(placement.listWrittenLayouts()).stream()
-        .allMatch(item -> item.copy != null && item.copy.isReady())) {
-      onReady.run();
     }
   }
 

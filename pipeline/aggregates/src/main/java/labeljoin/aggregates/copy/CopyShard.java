@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import labeljoin.aggregates.copy.AggregateProtocol.Coverage;
 import labeljoin.aggregates.index.SeriesIndex;
@@ -61,13 +62,19 @@ final class CopyShard {
   private final byte @Nullable [] initialMetadata;
   private volatile long recentKeyBytes;
 
-  /** {@code onDamage} gets the reason, on {@code thread}. The shard then does nothing more. */
+  /**
+   * Creates a shard whose callbacks run on {@code thread}.
+   *
+   * @param onDamage gets the reason. The shard then does nothing more
+   * @param onBlockedSweep see {@link IndexMaintenance#setBlockedSweepListener}
+   */
   CopyShard(
       CopyContext copyContext,
       EventLoop thread,
       List<Series> allSeries,
       HashStore store,
-      Consumer<String> onDamage) {
+      Consumer<String> onDamage,
+      LongConsumer onBlockedSweep) {
     NodeContext context = copyContext.node();
     this.store = store;
     clock = context.getClock();
@@ -99,6 +106,7 @@ final class CopyShard {
             clock,
             new IndexMaintenance.SweepPeriod(
                 windowMillis / SWEEPS_PER_WINDOW, maxSweepPeriodMillis, MIN_SWEEP_PERIOD_MILLIS));
+    maintenance.setBlockedSweepListener(onBlockedSweep);
     maintenance.start();
   }
 

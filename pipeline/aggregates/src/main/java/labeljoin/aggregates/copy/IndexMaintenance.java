@@ -1,5 +1,6 @@
 package labeljoin.aggregates.copy;
 
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import labeljoin.aggregates.index.SeriesIndex;
 import labeljoin.aggregates.store.HashStore;
@@ -38,6 +39,11 @@ final class IndexMaintenance {
   private final SweepPeriod period;
   private long lastFlushMillis;
   private long lastSweepMillis;
+  private LongConsumer blockedSweepListener = _ -> {};
+
+  /** The index's time at the last tick, in units of {@link SweepPeriod#maxEventMillis}. */
+  private long periodNumber = Long.MAX_VALUE;
+
   private boolean isVisitingTrees;
   private volatile long memoryBytes;
 
@@ -50,6 +56,14 @@ final class IndexMaintenance {
     this.period = period;
     lastFlushMillis = clock.getMonotonicMillis();
     lastSweepMillis = lastFlushMillis;
+  }
+
+  /**
+   * {@code listener} gets the number of each {@link SweepPeriod#maxEventMillis} at whose start a
+   * sweep is overdue, and does not fit on the disk. Call it before {@link #start}.
+   */
+  void setBlockedSweepListener(LongConsumer listener) {
+    blockedSweepListener = listener;
   }
 
   void start() {
@@ -73,6 +87,19 @@ final class IndexMaintenance {
     memoryBytes = index.getMemoryBytes();
     if (!isVisitingTrees) {
       visitTrees();
+    }
+    reportBlockedSweep();
+  }
+
+  private void reportBlockedSweep() {
+    long periodMillis = period.maxEventMillis.getAsLong();
+    long time = index.getMinRequestTime();
+    long previousNumber = periodNumber;
+    periodNumber = Math.floorDiv(time, periodMillis);
+    if (periodNumber > previousNumber
+        && time - store.getFullMergeTime() >= periodMillis
+        && store.isFullMergeBlocked()) {
+      blockedSweepListener.accept(periodNumber);
     }
   }
 

@@ -80,6 +80,7 @@ final class Compactor {
   private volatile @Nullable Flush pendingFlush;
   private volatile @Nullable DamagedStoreException damage;
   private volatile boolean isIdle = true;
+  private volatile boolean isFullMergeBlocked;
   private volatile long maxDirectoryBytes = Long.MAX_VALUE;
   private volatile LongSupplier spareBytes = () -> Long.MAX_VALUE;
   private @Nullable Reducer reducer;
@@ -147,6 +148,10 @@ final class Compactor {
     return spareBytes.getAsLong() < 0;
   }
 
+  boolean isFullMergeBlocked() {
+    return isFullMergeBlocked;
+  }
+
   /** The previous flush must have finished. */
   void startFlush(Flush flush) {
     pendingFlush = flush;
@@ -174,6 +179,7 @@ final class Compactor {
     merges.clear();
     reducer = null;
     damage = null;
+    isFullMergeBlocked = false;
     pendingFlush = null;
     getRuns().forEach(Run::close);
     obsoleteRuns.forEach(Run::close);
@@ -313,10 +319,12 @@ final class Compactor {
     List<Run> runs = getRuns();
     int idleCount =
         merges.isEmpty() ? runs.size() : runs.indexOf(merges.getFirst().runs.getFirst());
-    int mergeableCount = Math.min(idleCount, countFittingRuns(runs));
+    int fittingCount = countFittingRuns(runs);
+    int mergeableCount = Math.min(idleCount, fittingCount);
     boolean mayMergeAll = mergeableCount == runs.size();
     int count = isFullMergeDue && mayMergeAll ? runs.size() : selectRunCount(runs, mergeableCount);
     isFullMergeDue &= !mayMergeAll;
+    isFullMergeBlocked = isFullMergeDue && fittingCount < runs.size();
     if (count == 0 || reducer == null) {
       return;
     }

@@ -318,6 +318,11 @@ public final class HashStore implements AutoCloseable {
     return state.content().fullMergeTime();
   }
 
+  /** Returns whether a merge of all runs was requested, and waits for disk space. */
+  public boolean isFullMergeBlocked() {
+    return compactor.isFullMergeBlocked();
+  }
+
   public long getMemoryBytes() {
     return memtable.getAllocatedBytes() + otherBytes;
   }

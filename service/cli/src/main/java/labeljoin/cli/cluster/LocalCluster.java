@@ -39,6 +39,7 @@ public final class LocalCluster {
   private static final int PORTS_PER_NODE = 10;
   private static final Duration START_TIMEOUT = Duration.ofMinutes(10);
   private static final Duration FORMATION_TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration AGGREGATES_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration STOP_GRACE = Duration.ofSeconds(3);
   private static final long POLL_MILLIS = 50;
 
@@ -216,6 +217,7 @@ public final class LocalCluster {
       waitUntilReady(node.id());
     }
     waitUntilFormed(isNew);
+    waitForAggregates();
     writeDescription();
   }
 
@@ -223,6 +225,18 @@ public final class LocalCluster {
   public void waitUntilRestored(String nodeId) throws IOException, InterruptedException {
     waitUntilReady(nodeId);
     waitUntilFormed(true);
+  }
+
+  /** A scorer that was ready before the election has not waited for its aggregates. */
+  private void waitForAggregates() throws IOException, InterruptedException {
+    ReadinessProbe probe = new ReadinessProbe(getScorerUrls().getFirst(), directory);
+    Instant deadline = Instant.now().plus(AGGREGATES_TIMEOUT);
+    while (Instant.now().isBefore(deadline)
+        && !probe
+            .listWaitReasons(WaitReason.Code.AGGREGATES_UNSYNCED, WaitReason.Code.NODE_NOT_REPORTED)
+            .isEmpty()) {
+      Thread.sleep(POLL_MILLIS);
+    }
   }
 
   private void waitUntilFormed(boolean requiresAllCopies) throws IOException, InterruptedException {

@@ -13,6 +13,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import javax.net.ssl.HttpsURLConnection;
 import labeljoin.core.cluster.WaitReason;
 import labeljoin.server.security.Authorizer;
@@ -43,12 +44,13 @@ record ReadinessProbe(String httpUrl, ClusterDirectory directory) {
         && (!requiresAllCopies || status.path("under_replicated_count").asLong() == 0);
   }
 
-  /** Returns the wait reasons with {@code code} in this scorer's status. */
-  List<String> listWaitReasons(WaitReason.Code code) throws IOException {
+  /** Returns the wait reasons with one of {@code selectedCodes} in this scorer's status. */
+  List<String> listWaitReasons(WaitReason.Code... selectedCodes) throws IOException {
+    List<String> names = Stream.of(selectedCodes).map(WaitReason.Code::getPublicName).toList();
     JsonNode status = new ObjectMapper().readTree(get("/v1/status").body);
     JsonNode codes = status.path("wait_reason_codes");
     return IntStream.range(0, codes.size())
-        .filter(index -> codes.get(index).asText().equals(code.getPublicName()))
+        .filter(index -> names.contains(codes.get(index).asText()))
         .mapToObj(index -> status.path("wait_reasons").path(index).asText())
         .toList();
   }

@@ -222,19 +222,10 @@ public final class ScorerApi {
 
   /** Throws {@code UNAVAILABLE} unless this scorer is warm and {@link ScoringService#isReady}. */
   public void checkReady() {
-    checkAvailable(scoring.isReady());
-  }
-
-  /** Throws {@code UNAVAILABLE} unless this scorer can answer within its latency bound. */
-  public void checkAcceptsTraffic() {
-    checkAvailable(scoring.acceptsTraffic());
-  }
-
-  private void checkAvailable(boolean isAvailable) {
     if (!warm) {
       throw ServiceException.unavailable("the scoring path is warming up");
     }
-    if (isAvailable) {
+    if (scoring.isReady()) {
       return;
     }
     if (!services.log().isWritable()) {

@@ -208,7 +208,7 @@ final class ScoreStream implements GrpcCall {
       features = batchScorer.refreshFeatures();
       reader.readColumns(features);
       if (reader.getRowCount() == 0) {
-        calls.api.checkAcceptsTraffic();
+        calls.api.checkReady();
       } else if (!waitsOnOverload) {
         batchScorer.getAdmission().countAdmittedRows(reader.getRowCount());
       }
