@@ -46,7 +46,13 @@ public enum PlantedBug {
           .thenCompose(_ -> lastReplayedRound == null
               ? CompletableFuture.completedFuture(null)
               : runner.runRound(lastReplayedRound.round()))
-          .thenCompose(_ -> finishRecovery("""));
+          .thenCompose(_ -> finishRecovery(""")),
+  IGNORE_COVERED_POSITION(
+      "pipeline/aggregates/src/main/java/labeljoin/aggregates/copy/AggregateProtocol.java",
+      Map.of("&& position >= required.position", "")),
+  EARLY_COVERED_POSITION(
+      "pipeline/aggregates/src/main/java/labeljoin/aggregates/copy/PeerLink.java",
+      Map.of("position = reply.position();", "coveredPosition = position = reply.position();"));
 
   /** A lambda that captures serializable values alone, and returns a type of the JDK. */
   public interface Task<T> extends Supplier<T>, Serializable {}

@@ -11,6 +11,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import labeljoin.core.ServiceException;
 import labeljoin.core.config.NodeSpec;
@@ -46,6 +47,7 @@ public final class SimulatedNetwork {
   private final Map<Connection, long[]> lastArrivalNanos = new HashMap<>();
   private final Map<String, Long> requestCounts = new TreeMap<>();
   private Filter filter = (sender, receiver, endpoint, request) -> false;
+  private Predicate<Endpoint<?, ?>> mayDelay = _ -> true;
   private double lossProbability;
   private double duplicateProbability;
   private double delayProbability;
@@ -68,6 +70,11 @@ public final class SimulatedNetwork {
     this.duplicateProbability = duplicateProbability;
     this.delayProbability = delayProbability;
     this.maxDelayMillis = maxDelayMillis;
+  }
+
+  /** Restricts the delays of {@link #setFaults} to these endpoints' requests and replies. */
+  public void setDelayedEndpoints(Predicate<Endpoint<?, ?>> newValue) {
+    mayDelay = newValue;
   }
 
   public void setFilter(Filter newFilter) {
@@ -144,7 +151,7 @@ public final class SimulatedNetwork {
   }
 
   private void transmit(
-      String senderId, String receiverId, Endpoint.TrafficClass trafficClass, Runnable arrival) {
+      String senderId, String receiverId, Endpoint<?, ?> endpoint, Runnable arrival) {
     SplittableRandom random = simulator.getRandom();
     if (senderId.equals(receiverId)) {
       simulator.scheduleNanos(0, arrival);
@@ -156,13 +163,14 @@ public final class SimulatedNetwork {
     if (random.nextDouble() < duplicateProbability) {
       simulator.scheduleNanos(random.nextLong(1 + maxDelayMillis * 1_000_000), arrival);
     }
-    if (random.nextDouble() < delayProbability) {
+    if (random.nextDouble() < delayProbability && mayDelay.test(endpoint)) {
       simulator.scheduleNanos(random.nextLong(1 + maxDelayMillis * 1_000_000), arrival);
       return;
     }
     long[] lastArrival =
         lastArrivalNanos.computeIfAbsent(
-            new Connection(new Link(senderId, receiverId), trafficClass), key -> new long[1]);
+            new Connection(new Link(senderId, receiverId), endpoint.trafficClass()),
+            key -> new long[1]);
     // The latency is drawn once the sender is no longer blocked, to keep the connection's order.
     Runnable departure =
         () -> {
@@ -227,7 +235,7 @@ public final class SimulatedNetwork {
                   && !filter.shouldDrop(link.senderId, link.receiverId, endpoint, request)))) {
         requestCounts.merge(endpoint.name(), 1L, Long::sum);
         Q copy = call.copy(request, endpoint.requestType());
-        transmit(link.senderId, link.receiverId, endpoint.trafficClass(), () -> call.deliver(copy));
+        transmit(link.senderId, link.receiverId, endpoint, () -> call.deliver(copy));
       }
       return call.result;
     }
@@ -323,7 +331,7 @@ public final class SimulatedNetwork {
       transmit(
           /* senderId= */ link.receiverId,
           /* receiverId= */ link.senderId,
-          endpoint.trafficClass(),
+          endpoint,
           () ->
               replyLoop.execute(
                   () -> {

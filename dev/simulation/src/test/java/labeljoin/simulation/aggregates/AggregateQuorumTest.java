@@ -8,11 +8,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.LongStream;
 import labeljoin.aggregates.copy.AggregateProtocol;
 import labeljoin.core.config.Role;
+import labeljoin.testkit.PlantedBug;
 import labeljoin.testkit.SimulatedMachine;
+import labeljoin.testkit.SimulatedNetwork;
 import labeljoin.testkit.Simulator;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -23,6 +27,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class AggregateQuorumTest {
   private static final int CARD_COUNT = 12;
   private static final int MAX_PAYMENTS_PER_CARD = 200;
+  private static final int SHORT_HISTORY_LENGTH = 4;
   private static final int PHASE_COUNT = 40;
 
   private AggregateCluster fixture;
@@ -33,22 +38,14 @@ class AggregateQuorumTest {
   private int sendingCardCount = CARD_COUNT;
   private boolean isSending = true;
 
+  /** Each payment without values loosens the bound of its card's later ones. */
+  private boolean usesShortHistories;
+
   /** An even seed also moves the slots. */
   @ParameterizedTest
   @ValueSource(longs = 2)
   void eachCountIncludesEveryEarlierPaymentThatHadValues(long seed) {
-    fixture = new AggregateCluster(seed, 9, AggregateCluster.CONFIG_YAML.replace("4h}", "4d}"));
-    simulator = fixture.simulator;
-    random = simulator.getRandom().split();
-    scorers =
-        simulator.getMachines().stream()
-            .filter(machine -> machine.getSpec().hasRole(Role.SCORER))
-            .toList();
-    for (int card = 0; card < CARD_COUNT; card++) {
-      requestIdsByCard.add(new ArrayList<>());
-      sendNextPayment(card);
-    }
-
+    startTraffic(seed);
     for (int phase = 0; phase < PHASE_COUNT; phase++) {
       if (phase == PHASE_COUNT / 2 && seed % 2 == 0) {
         fixture.addScorer("added", selectScorer().getSpec().zone());
@@ -57,6 +54,78 @@ class AggregateQuorumTest {
       injectNodeFault(selectScorer());
       simulator.runForMillis(random.nextLong(100, 1500));
     }
+    finishAndCheck();
+  }
+
+  /**
+   * A repair may then overtake the witness's call, or its own reply, so that the reader reports a
+   * position that its answer did not have.
+   */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void theCountsHoldWhileBatchesAndRepairsAreReordered(long seed) {
+    usesShortHistories = true;
+    startTraffic(seed);
+    SimulatedNetwork network = simulator.getNetwork();
+    for (int phase = 0; phase < PHASE_COUNT; phase++) {
+      // The reader misses the batches of the others, and may have no standby for its own.
+      int readerIndex = random.nextInt(scorers.size());
+      String readerId = scorers.get(readerIndex).getId();
+      String standbyId = scorers.get((readerIndex + 2) % scorers.size()).getId();
+      String delayedName =
+          random.nextBoolean() ? AggregateProtocol.COUNT.name() : "aggregates.sync";
+      network.setDelayedEndpoints(endpoint -> endpoint.name().equals(delayedName));
+      network.setFaults(0, 0, /* delayProbability= */ 0.3, /* maxDelayMillis= */ 190);
+      network.setFilter(
+          (senderId, receiverId, endpoint, _) ->
+              endpoint.equals(AggregateProtocol.COUNT)
+                  && receiverId.equals(senderId.equals(readerId) ? standbyId : readerId));
+      simulator.runForMillis(1000);
+    }
+    network.setFaults(0, 0, 0, 0);
+    finishAndCheck();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"IGNORE_COVERED_POSITION", "EARLY_COVERED_POSITION"})
+  void theReorderingDetectsAPlantedBug(PlantedBug bug) {
+    assertThat(
+            bug.call(
+                () -> LongStream.rangeClosed(1, 8).anyMatch(AggregateQuorumTest::hasWrongCount)))
+        .isTrue();
+  }
+
+  private static boolean hasWrongCount(long seed) {
+    try {
+      new AggregateQuorumTest().theCountsHoldWhileBatchesAndRepairsAreReordered(seed);
+      return false;
+    } catch (AssertionError e) {
+      if (!e.getMessage().contains("card_count of")) {
+        throw e;
+      }
+      return true;
+    }
+  }
+
+  private void startTraffic(long seed) {
+    fixture = new AggregateCluster(seed, 9, AggregateCluster.CONFIG_YAML.replace("4h}", "4d}"));
+    simulator = fixture.simulator;
+    random = simulator.getRandom().split();
+    scorers =
+        simulator.getMachines().stream()
+            .filter(machine -> machine.getSpec().hasRole(Role.SCORER))
+            .toList();
+    for (int card = 0; card < CARD_COUNT; card++) {
+      startCard();
+    }
+  }
+
+  private void startCard() {
+    requestIdsByCard.add(new ArrayList<>());
+    sendNextPayment(requestIdsByCard.size() - 1);
+  }
+
+  private void finishAndCheck() {
     simulator.getNetwork().setFilter((_, _, _, _) -> false);
     isSending = false;
     simulator.waitUntil("all are acknowledged", () -> sendingCardCount == 0, TIMEOUT_MILLIS);
@@ -127,7 +196,10 @@ class AggregateQuorumTest {
 
   private void sendNextPayment(int card) {
     List<String> requestIds = requestIdsByCard.get(card);
-    if (!isSending || requestIds.size() == MAX_PAYMENTS_PER_CARD) {
+    if (isSending && usesShortHistories && requestIds.size() == SHORT_HISTORY_LENGTH) {
+      startCard();
+      return;
+    } else if (!isSending || requestIds.size() == MAX_PAYMENTS_PER_CARD) {
       sendingCardCount--;
       return;
     }
