@@ -16,7 +16,7 @@
 
 - **Test.** The three cases of `FullDiskTest.erasedRowsLeaveACopyThatHasNoSpaceForAMerge` fail without the fix. Its first version kept the free space constant, so the emptied copy never got its own space back, and was evicted.
 - **Real processes.** Three nodes had a run of 42 MiB each, and 34 MiB to spare. They were rebuilt 30 s apart, one period, and the last earlier file was gone 70 s after `erase`. None of 1,737 replies lacked its value.
-- **Cost.** On such a disk each copy is rebuilt every three periods, at most every three days. If a peer is still away at a copy's second turn, values are missing during that rebuild.
+- **Cost.** On such a disk each copy is rebuilt every three periods, which is three days with the defaults. If a peer is still away at a copy's second turn, values are missing during that rebuild.
 
 ## A long backlog of labels: open
 
