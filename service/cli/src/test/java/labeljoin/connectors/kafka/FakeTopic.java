@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.DescribeConfigsResult;
 import org.apache.kafka.clients.admin.DescribeTopicsResult;
 import org.apache.kafka.clients.admin.TopicDescription;
@@ -33,6 +34,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.apache.kafka.common.record.TimestampType;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +49,7 @@ final class FakeTopic {
       List.of(new TopicPartition(NAME, 0), new TopicPartition(NAME, 1));
 
   final Map<TopicPartition, OffsetAndMetadata> groupOffsets = new HashMap<>();
+  String cleanupPolicy = TopicConfig.CLEANUP_POLICY_DELETE;
 
   private final List<List<ConsumerRecord<byte[], byte[]>>> logs =
       List.of(new ArrayList<>(), new ArrayList<>());
@@ -122,7 +125,12 @@ final class FakeTopic {
                       new DescribeConfigsResult(
                           Map.of(
                               new ConfigResource(ConfigResource.Type.TOPIC, NAME),
-                              KafkaFuture.completedFuture(new Config(List.of())))) {};
+                              KafkaFuture.completedFuture(
+                                  new Config(
+                                      List.of(
+                                          new ConfigEntry(
+                                              TopicConfig.CLEANUP_POLICY_CONFIG,
+                                              cleanupPolicy)))))) {};
                   default -> throw new UnsupportedOperationException(method.getName());
                 });
   }

@@ -25,13 +25,12 @@ import labeljoin.api.v1.LabelReceipt;
 import labeljoin.api.v1.StreamRange;
 import labeljoin.client.Refusals;
 import labeljoin.connectors.ConnectorException;
-import labeljoin.connectors.kafka.TopicWatcher.BrokerView;
 import labeljoin.control.source.FakeCluster;
 import labeljoin.core.cluster.SourceStates.HeldPartition;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.MockProducer;
-import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.jspecify.annotations.Nullable;
@@ -59,13 +58,14 @@ class TopicReaderTest {
   private @Nullable String acceptedTopicId;
   private boolean skipsRejected;
   private TopicWatcher.MetadataReader metadataReader =
-      (_, _, _) -> new BrokerView(FakeTopic.PARTITIONS.size(), List.of());
+      (_, _, _) -> new BrokerSurvey.Answer<>(FakeTopic.PARTITIONS.size(), List.of());
 
   @Test
   void aWatermarkWaitsForAPartitionThatOnlyAReplicaKnows() throws Exception {
     appendWatermarks(TIME);
     runReader();
-    metadataReader = (_, _, _) -> new BrokerView(FakeTopic.PARTITIONS.size() + 1, List.of());
+    metadataReader =
+        (_, _, _) -> new BrokerSurvey.Answer<>(FakeTopic.PARTITIONS.size() + 1, List.of());
     appendWatermarks(LATER_TIME);
     runReader();
     // The added partition shares the first one's watermark.
@@ -83,7 +83,7 @@ class TopicReaderTest {
           if (broker.id() == 99) {
             throw new IOException("timeout");
           }
-          return new BrokerView(
+          return new BrokerSurvey.Answer<>(
               FakeTopic.PARTITIONS.size() + (broker.id() == currentId ? 1 : 0),
               List.of(
                   broker,
@@ -103,7 +103,7 @@ class TopicReaderTest {
           if (!answers.get()) {
             throw new IOException("timeout");
           }
-          return new BrokerView(FakeTopic.PARTITIONS.size(), List.of());
+          return new BrokerSurvey.Answer<>(FakeTopic.PARTITIONS.size(), List.of());
         };
     appendLabels(0, 2);
     appendWatermarks(TIME);
@@ -114,6 +114,13 @@ class TopicReaderTest {
         });
     assertThat(cluster.getWatermarks()).containsOnly(TIME);
     assertThat(cluster.getLabelIds()).hasSize(2);
+  }
+
+  @Test
+  void stopsOnceItsTopicIsCompacted() {
+    assertThatThrownBy(() -> runReader(() -> topic.cleanupPolicy = "compact,delete"))
+        .isInstanceOf(ConnectorException.class)
+        .hasMessageContaining("cleanup.policy compact,delete");
   }
 
   @Test

@@ -2,15 +2,21 @@ package labeljoin.connectors.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
+import labeljoin.connectors.kafka.BrokerSurvey.Answer;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeTopicsResult;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.Node;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class TopicWatcherTest {
   private final Admin currentBroker = new FakeTopic().createAdmin();
@@ -20,13 +26,44 @@ class TopicWatcherTest {
   @Test
   void aStaleBrokerDoesNotHideAnAddedPartition() throws Exception {
     TopicWatcher watcher =
-        new TopicWatcher(
-            createAdmin(), (_, _, _) -> new TopicWatcher.BrokerView(0, List.of()), FakeTopic.NAME);
+        new TopicWatcher(createAdmin(), (_, _, _) -> new Answer<>(0, List.of()), FakeTopic.NAME);
     isBrokerStale = true;
 
     watcher.refresh();
 
     assertThat(watcher.getPartitionCount()).isEqualTo(FakeTopic.PARTITIONS.size());
+  }
+
+  /** Broker 1 is the topic's only replica, and is stale. The others know a further partition. */
+  @ParameterizedTest
+  @CsvSource({
+    "2, 2, true",
+    "2, 1, false",
+    "3, 2, true",
+    "3, 1, false",
+    "5, 2, false",
+    "5, 3, true"
+  })
+  void aStaleReplicaDoesNotConfirmItsOwnCount(
+      int brokerCount, int answeringCount, boolean expectsConfirmation) throws Exception {
+    List<Node> brokers =
+        IntStream.rangeClosed(1, brokerCount).mapToObj(id -> new Node(id, "broker", id)).toList();
+    int staleCount = FakeTopic.PARTITIONS.size();
+    TopicWatcher watcher =
+        new TopicWatcher(
+            currentBroker,
+            (broker, _, _) -> {
+              if (broker.id() > answeringCount) {
+                throw new IOException("timeout");
+              }
+              return new Answer<>(broker.id() == 1 ? staleCount : staleCount + 1, brokers);
+            },
+            FakeTopic.NAME);
+
+    assertThat(watcher.confirmPartitionCount()).isEqualTo(expectsConfirmation);
+    if (expectsConfirmation) {
+      assertThat(watcher.getPartitionCount()).isEqualTo(staleCount + 1);
+    }
   }
 
   private Admin createAdmin() {

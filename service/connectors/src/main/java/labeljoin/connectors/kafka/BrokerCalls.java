@@ -67,9 +67,10 @@ final class BrokerCalls implements AutoCloseable {
   }
 
   /** See {@link TopicWatcher.MetadataReader}. */
-  TopicWatcher.BrokerView readView(Node broker, String topic, Uuid topicId) throws IOException {
+  BrokerSurvey.Answer<Integer> readPartitionCount(Node broker, String topic, Uuid topicId)
+      throws IOException {
     MetadataResponse response = readMetadata(broker, topic);
-    return new TopicWatcher.BrokerView(
+    return new BrokerSurvey.Answer<>(
         response.topicMetadata().stream()
             .filter(metadata -> metadata.topicId().equals(topicId))
             .mapToInt(metadata -> metadata.partitionMetadata().size())

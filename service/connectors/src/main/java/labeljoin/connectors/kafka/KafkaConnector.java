@@ -155,7 +155,7 @@ public final class KafkaConnector {
     Admin admin = null;
     try (BrokerCalls brokers = new BrokerCalls(kafkaProperties)) {
       admin = Admin.create(kafkaProperties);
-      TopicWatcher topic = new TopicWatcher(admin, brokers::readView, settings.topic);
+      TopicWatcher topic = new TopicWatcher(admin, brokers::readPartitionCount, settings.topic);
       try (KafkaConsumer<byte[], byte[]> consumer = createConsumer(kafkaProperties);
           RejectedMessages rejected =
               RejectedMessages.open(

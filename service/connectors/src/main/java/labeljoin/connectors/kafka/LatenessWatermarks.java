@@ -3,7 +3,6 @@ package labeljoin.connectors.kafka;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -12,11 +11,11 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import labeljoin.api.v1.Discovery;
 import labeljoin.connectors.kafka.ConfirmedLeaders.Leadership;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
-import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.requests.MetadataResponse;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -49,11 +48,8 @@ final class LatenessWatermarks implements AutoCloseable {
   private final Map<Integer, Probe> probes = new ConcurrentHashMap<>();
   private final CountDownLatch closed = new CountDownLatch(1);
 
-  /** The brokers that held a replica in the views of the last probe, by id. */
-  private Map<Integer, Node> replicas = new HashMap<>();
-
-  /** The replicas that have not answered in this probe, which waits for each only once. */
-  private final Set<Integer> silentIds = new HashSet<>();
+  /** The brokers that the last probe's answers listed, by id. */
+  private Map<Integer, Node> brokers = Map.of();
 
   private int deposedProbeCount;
   private volatile List<Node> currentBrokers = List.of();
@@ -118,14 +114,19 @@ final class LatenessWatermarks implements AutoCloseable {
         cluster.getUsesWallClock()
             ? Math.min(cluster.getNowMs(), System.currentTimeMillis())
             : cluster.getNowMs();
-    Map<Integer, Map<Integer, Leadership>> views = readViews();
-    int partitionCount =
-        Math.max(
-            views.values().stream().mapToInt(Map::size).max().orElse(0),
-            topic.readPartitionCount(this::readUnlessSilent));
+    BrokerSurvey<Map<Integer, Leadership>> survey =
+        BrokerSurvey.askBrokers(
+            Stream.concat(brokers.values().stream(), topic.getReplicas().stream()).toList(),
+            this::readView);
+    brokers = survey.brokers();
+    Map<Integer, Map<Integer, Leadership>> views = survey.views();
+    int partitionCount = views.values().stream().mapToInt(Map::size).max().orElse(0);
     Map<Integer, Map<Integer, Integer>> epochsByLeader = new HashMap<>();
     Map<Integer, Leadership> leaders = ConfirmedLeaders.findLeaders(views);
     recordDeposedBrokers(views.keySet(), ConfirmedLeaders.findDeposedBrokers(views, leaders));
+    if (!survey.hasMajority()) {
+      return;
+    }
     // Below this count Kafka refuses the writes of producers that wait for every replica.
     int minInSyncCount = Math.min(topic.readMinInSyncReplicaCount(), topic.getReplicationFactor());
     leaders.forEach(
@@ -157,38 +158,14 @@ final class LatenessWatermarks implements AutoCloseable {
     deposedProbeCount = deposedIds.isEmpty() ? 0 : deposedProbeCount + 1;
     if (deposedProbeCount >= MAX_DEPOSED_PROBE_COUNT) {
       currentBrokers =
-          replicas.values().stream()
+          brokers.values().stream()
               .filter(
                   broker -> answeringIds.contains(broker.id()) && !deposedIds.contains(broker.id()))
               .toList();
     }
   }
 
-  private Map<Integer, Map<Integer, Leadership>> readViews() {
-    Map<Integer, Node> brokers = new HashMap<>(replicas);
-    topic.getReplicas().forEach(broker -> brokers.putIfAbsent(broker.id(), broker));
-    replicas = new HashMap<>();
-    silentIds.clear();
-    Map<Integer, Map<Integer, Leadership>> views = new HashMap<>();
-    for (Node broker : brokers.values()) {
-      try {
-        views.put(broker.id(), readView(broker));
-      } catch (IOException e) {
-        silentIds.add(broker.id());
-        LOG.debug("broker {} does not answer: {}", broker, e.getMessage());
-      }
-    }
-    return views;
-  }
-
-  private TopicWatcher.BrokerView readUnlessSilent(Node broker, String name, Uuid topicId)
-      throws IOException {
-    return silentIds.contains(broker.id())
-        ? new TopicWatcher.BrokerView(0, List.of())
-        : calls.readView(broker, name, topicId);
-  }
-
-  private Map<Integer, Leadership> readView(Node broker) throws IOException {
+  private BrokerSurvey.Answer<Map<Integer, Leadership>> readView(Node broker) throws IOException {
     MetadataResponse response = calls.readMetadata(broker, topic.getName());
     Map<Integer, Leadership> view = new HashMap<>();
     for (MetadataResponse.TopicMetadata metadata : response.topicMetadata()) {
@@ -202,16 +179,13 @@ final class LatenessWatermarks implements AutoCloseable {
                 partition.leaderId.orElse(-1),
                 partition.leaderEpoch.orElse(-1),
                 partition.inSyncReplicaIds));
-        for (int replicaId : partition.inSyncReplicaIds) {
-          replicas.computeIfAbsent(replicaId, response.brokersById()::get);
-        }
       }
     }
-    return view;
+    return new BrokerSurvey.Answer<>(view, response.brokers());
   }
 
   private Map<Integer, Long> readEndOffsets(int leaderId, Map<Integer, Integer> epochsByPartition) {
-    Node leader = replicas.get(leaderId);
+    Node leader = brokers.get(leaderId);
     try {
       return leader == null
           ? Map.of()

@@ -126,7 +126,7 @@ final class PartitionSender {
     if (messages.stream()
             .anyMatch(message -> message.content != null && message.content.watermark() != null)
         && !topic.confirmPartitionCount()) {
-      LOG.warn("no replica of topic {} gives its partition count; retrying", topic.getName());
+      LOG.warn("too few brokers give the partition count of topic {}; retrying", topic.getName());
       return new Rewind(
           records.getFirst().offset(), Optional.empty(), Duration.ZERO, /* isGap= */ false);
     }

@@ -159,6 +159,7 @@ final class TopicReader implements ConsumerRebalanceListener {
       return;
     }
     if (isCommitDue) {
+      topic.checkCleanupPolicy();
       nextCommitNanos = nanoClock.getAsLong() + COMMIT_INTERVAL.toNanos();
     }
     for (TopicPartition partition : isCommitDue ? consumer.assignment() : records.partitions()) {

@@ -1,13 +1,8 @@
 package labeljoin.connectors.kafka;
 
 import java.io.IOException;
-import java.util.ArrayDeque;
-import java.util.Collection;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import labeljoin.connectors.ConnectorException;
@@ -33,11 +28,10 @@ final class TopicWatcher {
 
   /** Asks one broker for its own metadata. */
   interface MetadataReader {
-    BrokerView readView(Node broker, String name, Uuid topicId) throws IOException;
+    /** The count is 0 if {@code broker} knows no topic with {@code topicId}. */
+    BrokerSurvey.Answer<Integer> readPartitionCount(Node broker, String name, Uuid topicId)
+        throws IOException;
   }
-
-  /** What one broker knows. {@code partitionCount} is 0 if it knows no such topic. */
-  record BrokerView(int partitionCount, Collection<Node> brokers) {}
 
   private final Admin admin;
   private final MetadataReader metadataReader;
@@ -57,6 +51,11 @@ final class TopicWatcher {
     this.name = name;
     description = describeTopic(START_TIMEOUT_MILLIS, "does not exist");
     partitionCount = description.partitions().size();
+    checkCleanupPolicy();
+  }
+
+  /** Throws {@link ConnectorException} if the topic is compacted. */
+  void checkCleanupPolicy() {
     String cleanupPolicy = readSetting(TopicConfig.CLEANUP_POLICY_CONFIG);
     if (cleanupPolicy != null && cleanupPolicy.contains(TopicConfig.CLEANUP_POLICY_COMPACT)) {
       throw new ConnectorException(
@@ -120,38 +119,20 @@ final class TopicWatcher {
     partitionCount = Math.max(partitionCount, partition + 1);
   }
 
-  /** Asks the brokers once after each {@link #refresh}. Returns false if no replica answers. */
+  /**
+   * Asks every broker for the partition count, once after each {@link #refresh}, since the admin
+   * client may use a stale one. Returns false unless most of them answer.
+   */
   boolean confirmPartitionCount() {
     if (!isCountConfirmed) {
-      int count = readPartitionCount(metadataReader);
+      BrokerSurvey<Integer> survey =
+          BrokerSurvey.askBrokers(
+              getReplicas(), broker -> metadataReader.readPartitionCount(broker, name, getId()));
+      int count = survey.views().values().stream().max(Integer::compare).orElse(0);
       partitionCount = Math.max(partitionCount, count);
-      isCountConfirmed = count > 0;
+      isCountConfirmed = count > 0 && survey.hasMajority();
     }
     return isCountConfirmed;
-  }
-
-  /**
-   * Returns the highest count that the replicas, or any broker that they know, give; or 0. A broker
-   * that is cut off from Kafka's controller keeps answering, and may be the only replica.
-   * Thread-safe.
-   */
-  int readPartitionCount(MetadataReader reader) {
-    int count = 0;
-    Set<Integer> askedIds = new HashSet<>();
-    Queue<Node> brokers = new ArrayDeque<>(getReplicas());
-    for (Node broker; (broker = brokers.poll()) != null; ) {
-      try {
-        if (askedIds.add(broker.id())) {
-          BrokerView view = reader.readView(broker, name, getId());
-          count = Math.max(count, view.partitionCount());
-          brokers.addAll(view.brokers());
-        }
-      } catch (IOException e) {
-        LoggerFactory.getLogger(TopicWatcher.class)
-            .debug("broker {} does not answer: {}", broker, e.getMessage());
-      }
-    }
-    return count;
   }
 
   /** Returns the live brokers that are in sync for some partition. Thread-safe. */
