@@ -4,14 +4,20 @@ label_id: /data/object/id
 label_time: /created
 time_format: epoch_seconds
 rules:
-  # The merchant has won, so the label of the next source applies.
+  # The merchant has won, or an inquiry has ended without a chargeback, so the label of the next
+  # source applies. The reason may have changed meanwhile. The revision orders events of one second.
+  - when:
+      /type: charge.dispute.closed
+      /data/object/status: [won, warning_closed]
+    label: withdrawn
+    revision: 1
   - when:
       /type: charge.dispute.closed
       /data/object/reason: fraudulent
-      /data/object/status: won
-    label: withdrawn
+    label: fraud
+    revision: 1
   - when:
-      /type: [charge.dispute.created, charge.dispute.closed]
+      /type: charge.dispute.created
       /data/object/reason: fraudulent
     label: fraud
   # Other disputes and other events say nothing about fraud.

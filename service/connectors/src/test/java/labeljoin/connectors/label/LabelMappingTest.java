@@ -158,6 +158,23 @@ class LabelMappingTest {
         .isEqualTo(Map.of("du_2", "withdrawn", "du_9", "fraud"));
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "won, warning_closed, withdrawn",
+    "fraudulent, general, withdrawn",
+    "1767226800, 1767225720, withdrawn",
+    "won, lost, fraud"
+  })
+  void theLastEventOfAStripeDisputeDecides(String text, String replacement, String expectedLabel)
+      throws IOException {
+    List<String> events = readEvents("stripe");
+
+    assertThat(
+            findValuesByLabelId(
+                "stripe", List.of(events.get(3).replace(text, replacement), events.get(1))))
+        .isEqualTo(Map.of("du_2", expectedLabel));
+  }
+
   @Test
   void convertsALabelIdAnEventTimeAndADate() throws IOException {
     LabelMapping mapping =
@@ -190,7 +207,8 @@ class LabelMappingTest {
         .flatMap(event -> mapping.convertEvent(JsonObjects.parse(event)).stream())
         .sorted(
             Comparator.<JsonNode>comparingInt(label -> label.path("revision").asInt())
-                .thenComparing(label -> label.get("label_time").asText()))
+                .thenComparing(label -> label.get("label_time").asText())
+                .thenComparing(label -> label.get("label").asText().equals("fraud")))
         .collect(
             Collectors.toMap(
                 label -> label.get("label_id").asText(),
