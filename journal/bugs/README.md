@@ -89,9 +89,14 @@ By ID. The sections after this one have the earlier releases' bugs.
 - [ingest-9: `payments import` filled its heap while the join was down](0.4.1/ingest-9-import-fills-its-heap.md)
 - [J8: `full-disks-3` failed once, and its cluster did not stop](0.4.1/J8-remounted-volume-stays-shut-down.md)
 - [J12: `sources resume` accepted a message that was rejected after the operator's read (partly open)](0.4.1/J12-resume-accepts-an-unread-rejection.md)
+- [J13 and K24b: aliases or labels that no watermark covers (open)](0.4.1/J13-alias-watermark-misses-a-source.md)
 - [J15: the dead-letter topic lost a message's body after any failed write](0.4.1/J15-dead-letter-loses-the-body.md)
 - [J19: `feature_missing` ended on an outage's second day](0.4.1/J19-outage-becomes-its-own-reference.md)
 - [J20: `feed_degraded` named the source of `declined` labels after the model declined less](0.4.1/J20-fewer-declines-are-a-degraded-feed.md)
+- [J25: `labels import` refused the labels of payments whose expiry was postponed](0.4.1/J25-import-refuses-labels-of-kept-payments.md)
+- [leads-1: `PaymentBatchWriter` turned a lone surrogate into `?`](0.4.1/leads-1-batch-replaces-lone-surrogate.md)
+- [leads-2: the Java client never found a cluster that had moved behind its seed address](0.4.1/leads-2-client-forgets-its-seeds.md)
+- [leads-3: the Kafka connector kept reading a topic that became compacted](0.4.1/leads-3-topic-compacted-later.md)
 - [network-1: a copy that lagged an import overrode a current one](0.4.1/network-1-lagging-copy-outvotes-newer.md)
 - [operator2-2: a scorer of 0.4.0 ignored `nodes replace --generation`, and the command reported success](0.4.1/operator2-2-earlier-release-ignores-generation.md)
 - [ops-1: a corrected `cold-storage enable` left payments under the first URL](0.4.1/ops-1-changed-bucket-leaves-objects.md)
@@ -108,6 +113,7 @@ By ID. The sections after this one have the earlier releases' bugs.
 - [public-3: an import logged aggregates that contained erased payments](0.4.1/public-3-import-counts-erased-rows.md)
 - [public-5: explanations of deep trees were off by up to 1e10](0.4.1/public-5-deep-tree-explanations.md)
 - [public-7: a local time in a clock change was guessed](0.4.1/public-7-repeated-local-hour.md)
+- [public-8: the example mapping for Stripe left three kinds of ended dispute as fraud](0.4.1/public-8-stripe-mapping-keeps-fraud.md)
 - [quality-3: a source's closed days biased a week's fraud rate](0.4.1/quality-3-closed-days-bias-the-fraud-rate.md)
 - [quality-4: a sampled report's `payment_count` was an estimate (partly open)](0.4.1/quality-4-payment-count-is-an-estimate.md)
 - [ready-1: a scorer that started while the join was down was not ready for 20 s](0.4.1/ready-1-readiness-waits-for-the-join.md)

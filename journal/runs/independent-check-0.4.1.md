@@ -45,13 +45,10 @@ These come from reading unless they say otherwise, and are not confirmed.
 
 ### Clients and connectors
 
-- Seen once: `payments import` logs values for an aggregate that is already retired.
+- Seen once: `payments import` logs values for an aggregate that is already retired. Rows after the retirement had none in a second trial.
 - Not run: `--window newest` takes the scorer's single slot for quality reports, and `ParquetExport` retries three times without a delay. Many parallel shards may fail.
 - Not run: a connector without `--max-lateness` on a deposed leader; transactions with `--max-lateness`, several brokers or an unclean election.
-- Not run: `applyDiscovery` forgets the seed addresses, so a client never finds a cluster that was restored on other machines behind the same name.
-- By reading: `PaymentBatchWriter.addRow` turns a lone surrogate into `?`, which merges ids, where `ScoreRequest` refuses it.
 - By reading: a mapping reads a date as UTC and has no time zone option, so east of UTC today's date can be ahead of the clock, and is rejected.
-- By reading: `TopicWatcher` checks `cleanup.policy` only at the start.
 - By reading: `examples export --after-cut` has no option for deletions, so a Parquet consumer never learns of an erasure.
 
 ### Erasure and cold storage

@@ -1,8 +1,8 @@
 package labeljoin.client;
 
-import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import labeljoin.api.v1.FeatureKind;
+import labeljoin.client.column.Utf8;
 
 /**
  * One payment. A feature that is not set is missing. A setter throws {@link
@@ -36,9 +36,11 @@ public final class ScoreRequest {
 
   ScoreRequest(FeatureSchema schema, String requestId, long eventTimeMillis, String merchantId) {
     this.schema = schema;
-    this.requestId = checkLength("requestId", encodeUtf8("requestId", requestId), MAX_ID_BYTES);
+    this.requestId =
+        checkLength("requestId", Utf8.encodeText("requestId", requestId), MAX_ID_BYTES);
     this.eventTimeMillis = eventTimeMillis;
-    this.merchantId = checkLength("merchantId", encodeUtf8("merchantId", merchantId), MAX_ID_BYTES);
+    this.merchantId =
+        checkLength("merchantId", Utf8.encodeText("merchantId", merchantId), MAX_ID_BYTES);
     bits = new long[schema.getFeatures().size()];
     values = new byte[bits.length][];
   }
@@ -132,7 +134,7 @@ public final class ScoreRequest {
   }
 
   public ScoreRequest setString(int index, String value) {
-    return setString(index, encodeUtf8("a string feature", value));
+    return setString(index, Utf8.encodeText("a string feature", value));
   }
 
   public ScoreRequest setString(String name, String value) {
@@ -149,16 +151,6 @@ public final class ScoreRequest {
   /** Returns an upper bound on the request's share of a batch. */
   int getMaxEncodedBytes() {
     return 2 * MAX_ID_BYTES + 43 + (bits.length + aggregates.size()) * 11 + stringByteCount;
-  }
-
-  private static byte[] encodeUtf8(String field, String text) {
-    for (int index = 0; index < text.length(); index++) {
-      if (Character.isSurrogate(text.charAt(index))
-          && !Character.isSupplementaryCodePoint(text.codePointAt(index++))) {
-        throw new IllegalArgumentException(field + " contains a lone surrogate");
-      }
-    }
-    return text.getBytes(StandardCharsets.UTF_8);
   }
 
   private static byte[] checkLength(String field, byte[] utf8, int maxLength) {

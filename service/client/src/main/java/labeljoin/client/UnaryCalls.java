@@ -53,6 +53,9 @@ final class UnaryCalls {
     /** Orders the targets: the time of the last use, moved into the future by a failure. */
     long nextUseNanos = System.nanoTime();
 
+    /** Whether its last attempt has failed. */
+    volatile boolean hasFailed;
+
     Target(String address) {
       this.address = address;
     }
@@ -62,13 +65,18 @@ final class UnaryCalls {
   private final ChannelFactory channels;
   private final Map<String, Target> targets = new LinkedHashMap<>();
   private final IdentityHashMap<CompletableFuture<?>, Boolean> openCalls = new IdentityHashMap<>();
+  private List<String> seedAddresses = List.of();
   private boolean closed;
 
   UnaryCalls(ChannelFactory channels) {
     this.channels = channels;
   }
 
+  /** The first addresses are the seeds, which are used again if all later ones fail. */
   synchronized void setAddresses(Collection<String> addresses) {
+    if (seedAddresses.isEmpty()) {
+      seedAddresses = List.copyOf(addresses);
+    }
     addresses.forEach(address -> targets.computeIfAbsent(address, Target::new));
     for (Target target : List.copyOf(targets.values())) {
       if (!addresses.contains(target.address)) {
@@ -204,6 +212,7 @@ final class UnaryCalls {
         new StreamObserver<>() {
           @Override
           public void onNext(R reply) {
+            target.hasFailed = false;
             result.complete(reply);
           }
 
@@ -248,6 +257,11 @@ final class UnaryCalls {
 
   private synchronized void excludeTarget(Target target) {
     target.nextUseNanos = System.nanoTime() + EXCLUSION_NANOS;
+    target.hasFailed = true;
+    if (targets.values().stream().allMatch(other -> other.hasFailed)) {
+      // The cluster may have moved behind the seeds' names, as by a restore.
+      seedAddresses.forEach(address -> targets.computeIfAbsent(address, Target::new));
+    }
   }
 
   private Target selectTarget() {

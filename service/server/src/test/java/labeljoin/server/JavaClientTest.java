@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import labeljoin.api.v1.Discovery;
 import labeljoin.api.v1.ExamplesRequest;
 import labeljoin.api.v1.Label;
 import labeljoin.api.v1.LabelBatch;
@@ -23,7 +24,10 @@ import labeljoin.client.FeatureSchema;
 import labeljoin.client.LabeljoinClient;
 import labeljoin.client.ScoreRequest;
 import labeljoin.client.ScoreResult;
+import labeljoin.client.column.PaymentBatchWriter;
 import labeljoin.core.cluster.StateKeys;
+import labeljoin.core.cut.CutSummary;
+import labeljoin.core.cut.Expiry;
 import labeljoin.core.record.FeatureType;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.core.record.Schema;
@@ -62,6 +66,50 @@ class JavaClientTest {
             .connect();
     IntStream.range(0, 20).forEach(index -> client.score(createRequest("id" + index, 1)).join());
     assertThat(scorers.subList(1, 3)).allMatch(scorer -> scorer.log.records.isEmpty());
+  }
+
+  @Test
+  void returnsToItsSeedOnceEveryDiscoveredScorerIsGone() {
+    FakeScorer seed = scorers.getFirst();
+    List<FakeScorer> former = List.of(scorers.remove(1), scorers.remove(1));
+    var formerMembers = former.stream().map(scorer -> scorer.self).toList();
+    Stream.concat(Stream.of(seed), former.stream())
+        .forEach(scorer -> scorer.setMembers(formerMembers));
+    client = LabeljoinClient.builder(List.of(seed.getGrpcAddress())).connect();
+
+    former.forEach(FakeScorer::close);
+    seed.setMembers(List.of(seed.self));
+    client.fetchSchema().join();
+    client.score(createRequest("id", 1)).join();
+
+    assertThat(seed.log.records).isNotEmpty();
+  }
+
+  @Test
+  void discoveryGivesTheTimeFromWhichPredictionsAreKept() {
+    FakeScorer scorer = scorers.getFirst();
+    client =
+        LabeljoinClient.builder(List.of(scorer.getGrpcAddress()))
+            .setDiscoveryEnabled(false)
+            .connect();
+    Discovery first = client.getDiscovery().join();
+    assertThat(first.getExpiryTimeMs()).isBetween(1L, first.getNowMs() - first.getRetentionMs());
+
+    scorer.state.setValue(
+        StateKeys.NEWEST_CUT,
+        new CutSummary(1, first.getNowMs(), new long[2], new double[2], new long[3])
+            .withExpiry(new Expiry(1000, 2000)));
+    assertThat(client.getDiscovery().join().getExpiryTimeMs()).isEqualTo(1000);
+  }
+
+  @Test
+  void aBatchRefusesAnIdWithALoneSurrogate() {
+    PaymentBatchWriter batch = new PaymentBatchWriter(1);
+
+    assertThatThrownBy(() -> batch.addRow("a\ud800", 0, "m")).hasMessageContaining("request_id");
+    assertThatThrownBy(() -> batch.addRow("a", 0, "\udc00m")).hasMessageContaining("merchant_id");
+    batch.addRow("\ud83d\ude00", 0, "m");
+    assertThat(batch.build().getRequestIds().getLengthsList()).containsExactly(4);
   }
 
   @Test

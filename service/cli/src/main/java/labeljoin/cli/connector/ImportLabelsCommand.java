@@ -136,7 +136,7 @@ final class ImportLabelsCommand extends ConnectorCommand {
       LabelSink sink = new LabelSink(client, source);
       List<Integer> partitions = namedPartitions.isEmpty() ? List.of(0) : namedPartitions;
       partitions.forEach(sink::checkPartition);
-      LabelFile.TimeRange range = sink.readTimeRange(options.skipsExpired);
+      LabelFile.TimeRange range = sink.readLabelTimeRange(options.skipsExpired);
       options.checkWatermark(range.maxTime());
       LabelFile labels = new LabelFile(input, mapping, range);
       try (ProgressLine progress = new ProgressLine()) {

@@ -1,6 +1,5 @@
 package labeljoin.client.column;
 
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import labeljoin.api.v1.FeatureKind;
@@ -25,8 +24,8 @@ public final class PaymentBatchWriter {
   }
 
   public void addRow(String requestId, long eventTimeMillis, String merchantId) {
-    byte[] requestBytes = requestId.getBytes(StandardCharsets.UTF_8);
-    byte[] merchantBytes = merchantId.getBytes(StandardCharsets.UTF_8);
+    byte[] requestBytes = Utf8.encodeText("request_id", requestId);
+    byte[] merchantBytes = Utf8.encodeText("merchant_id", merchantId);
     requestIds.add(requestBytes, 0, requestBytes.length);
     merchantIds.add(merchantBytes, 0, merchantBytes.length);
     batch.addEventTimesMs(eventTimeMillis);

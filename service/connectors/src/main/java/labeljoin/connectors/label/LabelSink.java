@@ -56,9 +56,21 @@ public record LabelSink(LabeljoinClient client, String source) {
                     : CompletableFuture.failedFuture(failure));
   }
 
-  /** Returns the label times that can belong to a payment that the cluster keeps. */
+  /** Returns the event times that a payment may have. */
   public LabelFile.TimeRange readTimeRange(boolean skipsExpired) {
     return toTimeRange(await(client.getDiscovery()), skipsExpired);
+  }
+
+  /** Returns the label times that can belong to a payment that the cluster keeps. */
+  public LabelFile.TimeRange readLabelTimeRange(boolean skipsExpired) {
+    return toLabelTimeRange(await(client.getDiscovery()), skipsExpired);
+  }
+
+  static LabelFile.TimeRange toLabelTimeRange(Discovery cluster, boolean skipsExpired) {
+    LabelFile.TimeRange range = toTimeRange(cluster, skipsExpired);
+    return cluster.hasExpiryTimeMs() && cluster.getExpiryTimeMs() < range.minTime()
+        ? new LabelFile.TimeRange(cluster.getExpiryTimeMs(), range.maxTime(), skipsExpired)
+        : range;
   }
 
   static LabelFile.TimeRange toTimeRange(Discovery cluster, boolean skipsExpired) {

@@ -18,6 +18,14 @@ class LabelSinkTest {
   }
 
   @Test
+  void labelsReachThePaymentsWhoseExpiryIsPostponed() {
+    assertThat(LabelSink.toLabelTimeRange(cluster.build(), true).minTime()).isEqualTo(600_000);
+    cluster.setExpiryTimeMs(500_000);
+    assertThat(LabelSink.toLabelTimeRange(cluster.build(), true).minTime()).isEqualTo(500_000);
+    assertThat(LabelSink.toTimeRange(cluster.build(), true).minTime()).isEqualTo(600_000);
+  }
+
+  @Test
   void anUnconfirmedClockDeclaresNoRowExpired() {
     assertThatThrownBy(() -> LabelSink.toTimeRange(cluster.setClockUnconfirmed(true).build(), true))
         .isInstanceOf(ConnectorException.class)

@@ -19,6 +19,7 @@ import labeljoin.core.cluster.AggregateStatus;
 import labeljoin.core.cluster.Membership;
 import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.cluster.WaitReason;
+import labeljoin.core.config.ClusterSpec;
 import labeljoin.core.config.NodeSpec;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.config.Role;
@@ -139,6 +140,17 @@ public final class ClusterMessages {
     return reply.build();
   }
 
+  /** Nothing expires before the first frontiers, so the cluster then has all that it accepted. */
+  private static long getExpiryTime(ScorerApi api) {
+    CutSummary cut = api.services.state().get(StateKeys.NEWEST_CUT);
+    if (cut != null && cut.expiry() != null && cut.expiry().time() != Times.NONE) {
+      return cut.expiry().time();
+    }
+    ClusterSpec cluster = api.services.context().getCluster();
+    return api.services.context().getClusterClock().toEventTime(cluster.clockAnchorWallMillis())
+        - cluster.config().retentionMillis();
+  }
+
   static Discovery toDiscovery(ScorerApi api) {
     boolean isCurrent = api.services.state().isCurrent();
     if (!isCurrent) {
@@ -155,6 +167,7 @@ public final class ClusterMessages {
                 api.getConfig().clockOrigin() == null && api.getConfig().clockSpeed() == 1)
             .setDedupeWindowMs(api.getConfig().dedupeWindowMillis())
             .setRetentionMs(now - api.getConfig().getMinEventTime(now))
+            .setExpiryTimeMs(getExpiryTime(api))
             .setRetryHorizonMs(
                 ServedModels.getRetryHorizon(api.services.context().getClusterClock()))
             .setSpeed(api.getConfig().clockSpeed());
