@@ -83,6 +83,8 @@ By ID. The sections after this one have the earlier releases' bugs.
 - [ingest-4: an import mixed two versions of a file](0.4.1/ingest-4-import-mixes-two-versions.md)
 - [ingest-5: a stale broker hid an added partition from the watermark](0.4.1/ingest-5-stale-broker-hides-a-partition.md)
 - [tools-1: a topic's only replica hid an added partition](0.4.1/tools-1-only-replica-hides-a-partition.md)
+- [tools-3, tools-5: a late report shrank a source](0.4.1/tools-3-late-report-shrinks-a-source.md)
+- [tools-4: two resends revise an example that has not changed (open)](0.4.1/tools-4-resends-revise-an-equal-example.md)
 - [ingest-6: `exposure` ignored `date_only`](0.4.1/ingest-6-exposure-ignores-dates.md)
 - [ingest-7: Parquet's empty string was stored as missing](0.4.1/ingest-7-empty-string-becomes-missing.md)
 - [ingest-8: `--for-training` kept a retiring feature](0.4.1/ingest-8-export-keeps-retiring-feature.md)

@@ -14,6 +14,7 @@ import labeljoin.core.record.Decisions;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.core.record.SendIds;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Rule 3 for the sends of the Java client, which may be logged in any order. */
 class ResendTest {
@@ -90,6 +91,21 @@ class ResendTest {
 
     assertThat(fixture.readExamples(0).getFirst().record())
         .isEqualTo(PredictionRecord.removeSendId(first.encode()));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "tools-4: each send is compared with the one before it, not with the previous cut's",
+      withExceptions = AssertionError.class)
+  void sendsOfOneCutThatEndWithTheCarriedContentReviseNothing() {
+    fixture.advanceTime(ORIGIN + HOUR);
+    fixture.applyCut(List.of(createRecord(new Send("pay", 0, 1, 0, 0.25f))));
+    fixture.applyCut(
+        List.of(
+            createRecord(new Send("pay", 0, 1, 1, 0.5f)),
+            createRecord(new Send("pay", 0, 1, 2, 0.25f))));
+
+    assertThat(fixture.readExamples(0).getFirst().revision()).isEqualTo(1);
   }
 
   private static List<Send> generateSends(String requestId, Random random) {

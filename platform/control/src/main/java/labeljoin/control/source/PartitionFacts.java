@@ -26,7 +26,7 @@ record PartitionFacts(long directWatermark, List<Position> positions, @Nullable 
    * @param streamId empty if the stream has only been announced
    * @param leaderEpoch at least that of the last message before {@code offset}; null if unknown
    * @param watermark the highest that the stream has reported under this id
-   * @param partitionCount the stream's, as of this report
+   * @param partitionCount the highest reported under this id, since a report may be late or stale
    * @param replacesEarlierId whether the stream has had another id, or may have
    * @param requiresReread whether an earlier release stored {@code offset} without an epoch, so
    *     that other messages may have replaced those before it
@@ -116,7 +116,7 @@ record PartitionFacts(long directWatermark, List<Position> positions, @Nullable 
             0,
             null,
             known.watermark,
-            0,
+            known.partitionCount,
             known.replacesEarlierId,
             false)
         : known;
@@ -144,7 +144,7 @@ record PartitionFacts(long directWatermark, List<Position> positions, @Nullable 
             movesOffset ? range.endOffset() : start.offset,
             takesEpoch ? range.endLeaderEpoch() : start.leaderEpoch,
             Math.max(start.watermark, watermark),
-            range.partitionCount(),
+            Math.max(start.partitionCount, range.partitionCount()),
             start.replacesEarlierId,
             start.requiresReread && !movesOffset);
     List<Long> rejections = range.skipsRejected() ? List.of() : listNewRejections(range);

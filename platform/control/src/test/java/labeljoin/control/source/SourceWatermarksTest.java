@@ -12,6 +12,8 @@ import labeljoin.control.source.SourceProtocol.StreamRange;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Topics and partitions come and go, and the cluster is restored. */
 class SourceWatermarksTest {
@@ -35,6 +37,18 @@ class SourceWatermarksTest {
     source.sendRange(0, createRange("topic", 0, 1).setPartitionCount(2), TIME);
     source.sendRange(1, createRange("topic", 0, 1).setPartitionCount(2), TIME);
     source.sendRange(0, createRange("topic", 0, 1).acceptStreamId("second"), LATER_TIME);
+    assertThat(source.getFeedWatermark(0)).isEqualTo(LATER_TIME);
+  }
+
+  /** It may have waited in a paused scorer, or come from a connector with a stale broker. */
+  @ParameterizedTest
+  @CsvSource({"0, 1", "1, 2", "2, 2", "2, 3"})
+  void aReportWithAnEarlierCountRemovesNoPartition(long startOffset, long endOffset) {
+    source.sendRange(0, createRange("topic", 0, 1), TIME);
+    source.sendRange(0, createRange("topic", 1, 2).setPartitionCount(2), LATER_TIME);
+    source.sendRange(0, createRange("topic", startOffset, endOffset), NONE);
+    assertThat(source.getFeedWatermark(0)).isEqualTo(TIME);
+    source.sendRange(1, createRange("topic", 0, 1).setPartitionCount(2), LATER_TIME);
     assertThat(source.getFeedWatermark(0)).isEqualTo(LATER_TIME);
   }
 
