@@ -141,3 +141,27 @@ erasures, a full disk, damaged stores, nine scorers and a switch to 0.4.0 and ba
 - Up to 37% of the values were missing just after a restart of every node, on an overloaded machine.
 - By its author's reading, a partition during the metadata write of `policy set` can still give an old request the earlier policy.
 - Nothing expires while the join is down, which may matter on nearly full disks.
+
+## The third check
+
+Model testers who wrote none of the code had 45 to 55 minutes each. A restart of the machine stopped the first three and destroyed their scripts, so their finds were reproduced again from one line each.
+
+| Build | Subject | Finds |
+|---|---|---|
+| 9513321e | The core | core3-1 to core3-6 |
+| 9513321e | Clients and thresholds | clients-1 to clients-5 |
+| 9513321e | Operators' procedures | operator2-1 to operator2-5 |
+| ad50a405 | The core, and the clients' record against the promises | core4-1 to core4-4 |
+| ad50a405 | Clients, connectors, backups and upgrades | tools-1 to tools-5 |
+
+**The record held** in five runs with about 90,000 acknowledged scores, on five coordinators and six scorers, with `--log-dir`, wiped and older directories, and splits under faults. It covered the promises of durability, versions, labels, watermarks, aliases, aggregates, policies, erasure and
+configuration changes, but not latency, learning, connectors, backups or cold storage. The tester corrected its checker twice, for `date_only` and for gaps of the change feed.
+
+**Also held,** in one run each: nine kinds of power loss with TLS; 20 partial partitions of five coordinators; an upgrade, a rollback and a finalization under load, with cold storage, configuration changes and erasures; both releases' Java clients; restores across releases; and Kafka transactions on three brokers, with 615 labels.
+
+### Leads
+
+- Two runs on overloaded cores missed a repair limit of 120 s. One join was advancing slowly, and the other was not traced.
+- After `features retire --immediately` of an aggregate's input, a live `max` is still computed, but an import logs it as missing. Seen once.
+- Nodes of 0.4.0 on a restore of a finalized backup answer 503 instead of exiting. Seen once.
+- Not run: backups during splits, the Java client across a restore, Kafka connectors during the rolling upgrade, and mixed releases on nine nodes.

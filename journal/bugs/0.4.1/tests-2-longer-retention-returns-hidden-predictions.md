@@ -6,3 +6,4 @@
 - **Rejected, by reasoning.** Expiring up to `getRetainedTime` in every cut is restore-1 again.
 - **Test.** `ExpiryPlannerTest.aLongerRetentionReturnsNothingThatOnlyAHoldHasKept`.
 - **Limit.** That rule applies only before `upgrade finalize`, where a failover between the change and its first cut can still return them. [check6-2](check6-2-backfill-expires-while-the-join-is-down.md) replaces it.
+- **Cost.** None.
