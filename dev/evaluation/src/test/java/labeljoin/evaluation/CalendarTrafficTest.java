@@ -259,12 +259,29 @@ class CalendarTrafficTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "gate-18: the factor for a faulty source also raises a merchant that it omits",
-      withExceptions = AssertionError.class)
   void isCalibratedWhileAFaultySourceOmitsALargeMerchant() {
     assertDays(
         day -> assertThat(day.ratio()).isBetween(0.8, 1.25),
         new Case("HISTORY WEEKLY_CYCLE MERCHANT_JOINS ISSUER_UNMATCHED", 3042, 32, 33, 33, true));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "gate-18: the new curve of a faulty only source absorbs a drift of the fraud rate",
+      withExceptions = AssertionError.class)
+  void followsADriftDuringAFaultOfTheOnlySource() {
+    assertDays(
+        day -> assertThat(day.overallRatio()).isBetween(0.8, 1.25),
+        new Case("GRADUAL_DROP ISSUER_LOSES_HALF ONE_SOURCE", 1, 34, 36, 36, true));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "gate-18: during a finding, the level omits the declines by a log-only feature",
+      withExceptions = AssertionError.class)
+  void isCalibratedAfterAPinThatDeclinedByALogOnlyFeatureDuringAFault() {
+    assertDays(
+        day -> assertThat(day.overallRatio()).isBetween(0.8, 1.25),
+        new Case("SHORT_RETENTION POLICY VENDOR_SCORE CUSTOMER_LOSES_HALF", 1, 40, 42, 42, true));
   }
 }

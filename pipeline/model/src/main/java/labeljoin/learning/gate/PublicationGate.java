@@ -277,6 +277,9 @@ public final class PublicationGate {
             declarations,
             resolutions);
     List<SourceFinding> findings = labels.findings();
+    if (candidate != null && labels.support() != null && labels.coverage() != null) {
+      candidate = labels.coverage().offsetOmittedMerchants(candidate, schema);
+    }
     var samples =
         new LevelGuard.Samples(
             schema, sample.getRows(), labels.measured(), fraudSample.getRows(), sourceFraudRows);

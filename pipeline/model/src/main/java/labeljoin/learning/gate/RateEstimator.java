@@ -57,12 +57,14 @@ final class RateEstimator {
    * @param support null if there are too few, and in the first week
    * @param measured the rows that {@code support} is about
    * @param interval of the approved payments' fraud rate; null if there are too few
+   * @param coverage null unless every source with a finding omits some large merchant
    */
   record Result(
       List<SourceFinding> findings,
       LevelGuard.@Nullable Support support,
       List<RecordSample.Row> measured,
-      @Nullable RateInterval interval) {}
+      @Nullable RateInterval interval,
+      @Nullable FaultCoverage coverage) {}
 
   /** The standard error of the logarithm of the fraud that the delay prior adds. */
   private static final double PRIOR_SIGMA = 0.6;
@@ -182,10 +184,10 @@ final class RateEstimator {
     roundRedundantCount = 0;
     Arrays.fill(roundLabelCounts, 0);
 
-    List<RecordSample.Row> measured =
-        selectEstablished(mix.selectComparableRows(payments, schema), schema);
+    List<RecordSample.Row> comparable = mix.selectComparableRows(payments, schema);
+    List<RecordSample.Row> measured = selectEstablished(comparable, schema);
     if (estimate == null || measured.size() < LevelGuard.MIN_ROW_COUNT) {
-      return new Result(findings, null, measured, null);
+      return new Result(findings, null, measured, null, null);
     }
     double[] fraudShares = redundancy.estimateShares(keptShares.length);
     Arrays.setAll(fraudShares, source -> Math.max(0, keptShares[source] - fraudShares[source]));
@@ -201,7 +203,7 @@ final class RateEstimator {
         Math.clamp(
             StrictMath.exp(logError), findings.isEmpty() ? MIN_FREE_TOLERANCE : 1, MAX_TOLERANCE);
     if (!(rates[0] > 0 && Double.isFinite(rates[1] * tolerance))) {
-      return new Result(findings, null, measured, null);
+      return new Result(findings, null, measured, null, null);
     }
     double rate = estimate.level() * Math.sqrt(rates[0] * rates[1]);
     DoubleSummaryStatistics recent = mix.summarizeRecentExposures();
@@ -218,7 +220,17 @@ final class RateEstimator {
                 development.priorShare()),
         measured,
         createInterval(
-            estimate, development, development.computeRates(mix.computeLatestExposures())));
+            estimate, development, development.computeRates(mix.computeLatestExposures())),
+        FaultCoverage.create(
+            findings.stream()
+                .map(finding -> mix.listOmittedMerchants(finding.sourceIndex()))
+                .toList(),
+            comparable,
+            schema,
+            rows -> {
+              double[] ownRates = development.computeRates(mix.computeMeanExposures(rows, schema));
+              return estimate.level() * Math.sqrt(ownRates[0] * ownRates[1]);
+            }));
   }
 
   private List<SourceFinding> listFindings(

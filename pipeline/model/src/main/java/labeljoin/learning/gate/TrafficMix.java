@@ -336,6 +336,16 @@ final class TrafficMix {
     return omissions;
   }
 
+  /** Returns the large merchants of which the source reports almost no fraud. */
+  List<String> listOmittedMerchants(int sourceIndex) {
+    return strata.tailMap(OTHERS, false).keySet().stream()
+        .filter(
+            id ->
+                getRisks(id)[sourceIndex]
+                    < MAX_OMITTED_SHARE * Arrays.stream(getRisks(id)).max().orElseThrow())
+        .toList();
+  }
+
   /** Returns the exposure per payment of {@code eventDay}, or of the nearest day with payments. */
   double computeMeanExposure(int sourceIndex, int eventDay) {
     int nearestDay =

@@ -366,9 +366,6 @@ final class GateDriver {
   private TrainingChange drawChange(long eventTime, boolean inSegment, boolean attacked) {
     record.score = (float) computeScore(inSegment, attacked);
     record.eventTime = eventTime;
-    if (segmentIsMerchant) {
-      record.setMerchantId(inSegment ? "segment" : "other");
-    }
     boolean fraud =
         (segmentLabeled || !inSegment)
             && random.nextDouble()
@@ -403,6 +400,9 @@ final class GateDriver {
   }
 
   private double computeScore(boolean inSegment, boolean attacked) {
+    if (segmentIsMerchant) {
+      record.setMerchantId(inSegment ? "segment" : "other");
+    }
     record.setBits(1, attacked ? 1 : 0);
     record.setBits(0, inSegment ? 1 : 0);
     return servedModel.score(record);
