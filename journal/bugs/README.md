@@ -63,6 +63,7 @@ By ID. The sections after this one have the earlier releases' bugs.
 - [disk-2: erased rows stayed in aggregates that had no space for a merge (partly open)](0.4.1/disk-2-no-space-for-a-merge.md)
 - [erasure-14: a later write of an erased id counted in the aggregates (partly open)](0.4.1/erasure-14-discarded-write-counts.md)
 - [estimate-1 and quality-1: precision and recall missed if the delay depends on features](0.4.1/estimate-1-delay-depends-on-the-risk.md)
+- [erasure-6: a large erasure looked like a fault of the slow sources](0.4.1/erasure-6-erased-payments-look-like-a-fault.md)
 - [estimate-2, training-8: a declined attack took the nowcast to 1, and publishing stopped](0.4.1/estimate-2-declined-attack-stops-publishing.md)
 - [feed-1: false `declined` labels raised the scores 2.4 times](0.4.1/feed-1-false-declines-raise-scores.md)
 - [feeds-1: an acknowledged alias loses to a later, conflicting one (partly open)](0.4.1/feeds-1-later-alias-wins.md)

@@ -16,6 +16,6 @@ In each row, one side replays the other's candidates. On three processes, seed 3
 - **Tests.** `FaultCoverageTest`, and `CalendarTrafficTest.isCalibratedWhileAFaultySourceOmitsALargeMerchant`, which is no longer expected to fail.
 - **Cost.** One more tree for each such merchant, and more refusals: 21 for 8 in seed 4251, mostly for a shift between risky and safe payments.
 - **Open.** Both remaining triggers have a case in `CalendarTrafficTest` that is expected to fail.
-  - The fraud rate drifts during a fault of the only source (seed 3012, down to 0.40). Its new curve and the level are fitted to the same labels. A shorter kernel of the learner's level changed nothing.
+  - The fraud rate drifts during a fault of the only source (0.40 in seed 3012, and 3.2 if it falls by 4% a day). Its new curve and the level are fitted to the same labels. A shorter kernel of the learner's level changed nothing.
   - A pinned model declines by a log-only feature during a fault (seed 3041, 0.52 after the pin). The counts are those of the approved payments, whereas the learner rightly spreads the declined risk over all.
     Subtracting the pinned model's scores from the exposure was rejected by reasoning, since a model that is twice too high would quadruple the level.

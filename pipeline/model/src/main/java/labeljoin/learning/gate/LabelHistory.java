@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntToDoubleFunction;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.join.DailyCount;
@@ -47,7 +48,20 @@ final class LabelHistory {
    *     recent day would seem to have more fraud
    * @param retractedCount those of {@code fraudCounts} that a later event has taken back
    */
-  record LabelDay(long eventCount, long unmatchedCount, long[] fraudCounts, long retractedCount) {}
+  record LabelDay(long eventCount, long unmatchedCount, long[] fraudCounts, long retractedCount) {
+    private LabelDay withoutShare(int delay, double share, RandomGenerator random) {
+      long removedCount = (long) (share * (double) fraudCounts[delay] + random.nextDouble());
+      double retractedShare =
+          (double) retractedCount / (double) Math.max(1, Arrays.stream(fraudCounts).sum());
+      long[] keptCounts = fraudCounts.clone();
+      keptCounts[delay] -= removedCount;
+      return new LabelDay(
+          eventCount - removedCount,
+          unmatchedCount,
+          keptCounts,
+          retractedCount - (long) (retractedShare * (double) removedCount + random.nextDouble()));
+    }
+  }
 
   /** Label events, and those of them that have matched no payment. */
   record MatchCounts(long eventCount, long unmatchedCount) {
@@ -220,6 +234,28 @@ final class LabelHistory {
                           day.retractedCount() + count.count()));
         }
       }
+    }
+  }
+
+  /**
+   * Takes erased payments out of the counts, since their further labels are discarded. Their labels
+   * so far are not known, so each count of their event day loses their share.
+   *
+   * @param random rounds the counts without bias
+   */
+  void removePayments(int eventDay, long erasedCount, RandomGenerator random) {
+    long paymentCount = getPaymentCount(eventDay);
+    if (paymentCount == 0) {
+      return;
+    }
+    long removedCount = Math.min(paymentCount, erasedCount);
+    state.paymentCounts().put(eventDay, paymentCount - removedCount);
+    for (TreeMap<Integer, LabelDay> days : state.sources()) {
+      days.subMap(eventDay, eventDay + maxDelay + 1)
+          .replaceAll(
+              (labelDay, day) ->
+                  day.withoutShare(
+                      labelDay - eventDay, (double) removedCount / paymentCount, random));
     }
   }
 

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
@@ -217,6 +218,15 @@ public final class PublicationGate {
       declines.addChange(change, score, PredictionRecord.readDecision(change.record()));
     }
     removeFrauds((idHash, _) -> retractedIdHashes.contains(idHash));
+  }
+
+  /** Subtracts the predictions of {@code erasures}, which is not empty, from the label counts. */
+  public void subtractErasures(List<TrainingChange> erasures) {
+    Map<Integer, Long> countsByDay = new TreeMap<>();
+    erasures.forEach(
+        erasure -> countsByDay.merge(DailyCount.toDay(erasure.eventTime()), 1L, Long::sum));
+    SplittableRandom random = new SplittableRandom(erasures.getFirst().idHash());
+    countsByDay.forEach((eventDay, count) -> history.removePayments(eventDay, count, random));
   }
 
   /** Removes erased or lost predictions from every sample. */

@@ -288,6 +288,21 @@ final class GateDriver {
     IntStream.range(0, SHARES.length).forEach(this::addPastLabels);
   }
 
+  /** Erases this share of the payments of each day from {@code fromDay} on, a chunk a day. */
+  void erasePayments(int fromDay, double share) {
+    for (int eventDay = fromDay; eventDay < day; eventDay++) {
+      long eventTime = eventDay * DAY;
+      gate.subtractErasures(
+          random
+              .longs(Math.round(share * paymentsPerDay))
+              .mapToObj(
+                  idHash ->
+                      TrainingChange.createErasure(
+                          idHash, eventTime, new Outcome[2], new Outcome[2]))
+              .toList());
+    }
+  }
+
   /** Retracts all of the issuer's fraud labels of the days in {@code [fromDay, toDay)}. */
   void retractPastLabels(int fromDay, int toDay) {
     DailyCount.Sum counts = new DailyCount.Sum();

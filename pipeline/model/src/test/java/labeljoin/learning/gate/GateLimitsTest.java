@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.within;
 import labeljoin.learning.declaration.Resolution;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -89,14 +90,15 @@ class GateLimitsTest {
     assertThat(driver.getServedLevel()).isBetween(0.8, 1.25);
   }
 
-  /** An erased payment stays in the counts of its event day, and its later labels are discarded. */
-  @Test
-  @ExpectedToFail(
-      value = "erasure-6: the labels that erased payments no longer get look like a fault",
-      withExceptions = AssertionError.class)
-  void erasingHalfOfTheRecentPaymentsNamesNoSource() {
+  /** The later labels of an erased payment are discarded. */
+  @ParameterizedTest
+  @CsvSource({"100, 0.5", "7, 0.5", "30, 0.8", "3, 1"})
+  void erasingRecentPaymentsNamesNoSource(int dayCount, double share) {
     GateDriver driver = createWithThreeSources();
-    driver.labelFactor = (_, eventDay, _) -> eventDay < CHANGE_DAY ? 0.5 : 1;
+    int fromDay = Math.max(0, CHANGE_DAY - dayCount);
+    driver.erasePayments(fromDay, share);
+    driver.labelFactor =
+        (_, eventDay, _) -> eventDay >= fromDay && eventDay < CHANGE_DAY ? 1 - share : 1;
     assertThat(driver.playDays(10, 1, 1)).flatExtracting(Verdict::warnings).isEmpty();
     assertThat(driver.getServedLevel()).isBetween(0.9, 1.1);
   }

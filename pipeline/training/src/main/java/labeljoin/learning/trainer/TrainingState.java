@@ -164,6 +164,7 @@ final class TrainingState {
     List<TrainingChange> chunk = changes;
     if (!erasedIdHashes.isEmpty()) {
       removeRecords((idHash, _) -> erasedIdHashes.contains(idHash));
+      gate.subtractErasures(changes.stream().filter(TrainingChange::isErasure).toList());
       changes.stream().filter(TrainingChange::isErasure).forEach(this::countErasedExamples);
       chunk = changes.stream().filter(change -> !change.isErasure()).toList();
     }
