@@ -5,6 +5,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -52,6 +53,19 @@ final class DataLossHandler {
     if (ledger.getPartitions().stream()
         .anyMatch(partition -> partition.writing && isLost(partition))) {
       return ledger.waitForWrites().thenCompose(_ -> declareDataLost());
+    }
+    Optional<String> unreportedId =
+        ledger.getPartitions().stream()
+            .filter(this::isLost)
+            .flatMap(partition -> partition.record.listNodeIds().stream())
+            .filter(joiners::isUpWithoutReport)
+            .findFirst();
+    if (unreportedId.isPresent()) {
+      return CompletableFuture.failedFuture(
+          ServiceException.unavailable(
+              "joiner "
+                  + unreportedId.get()
+                  + " is up but has not reported its checkpoints; try again, or stop that node"));
     }
     List<String> losses = new ArrayList<>();
     List<PartitionRecord> emptied = new ArrayList<>();

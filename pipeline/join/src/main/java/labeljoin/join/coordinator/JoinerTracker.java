@@ -121,6 +121,11 @@ final class JoinerTracker {
         && clock.getMonotonicMillis() - contact.reportMillis() < Timeouts.JOINER_DOWN_MILLIS;
   }
 
+  /** Returns whether the node runs while its joiner does not answer, as during its start. */
+  boolean isUpWithoutReport(String nodeId) {
+    return members.isUp(nodeId) && !isResponsive(nodeId);
+  }
+
   /** Returns whether the node can own partitions. */
   boolean isAvailable(String nodeId) {
     Contact contact = contacts.get(nodeId);

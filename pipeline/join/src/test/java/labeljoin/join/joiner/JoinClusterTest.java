@@ -674,6 +674,22 @@ class JoinClusterTest {
         .isNotEmpty();
   }
 
+  @Test
+  void givesUpNoPartitionWhoseHolderIsUpBeforeItsJoinerReports() {
+    joinerIds.forEach(nodeId -> simulator.getMachine(nodeId).kill());
+    simulator.runForMillis(10_000);
+    var _ = joiner.start();
+    simulator.runForMillis(1000);
+
+    assertThatThrownBy(() -> simulator.await(cluster.control.declareDataLost(), 1000))
+        .hasMessageContaining("has not reported");
+
+    joiner.kill();
+    joinerIds.forEach(cluster::startNode);
+    cluster.waitUntilSettled();
+    cluster.assertAllReadsMatch();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {5, 15, 25})
   void givesUpAPartitionWhoseRecordIsBeingWritten(int delayMillis) {
