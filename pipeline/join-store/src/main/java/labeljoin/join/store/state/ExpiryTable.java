@@ -27,10 +27,12 @@ public final class ExpiryTable {
    *
    * @param firstCut the first one that has an {@link Expiry}
    * @param completeTime the {@link Expiry#completeTime} of the last one
-   * @param lastOverdueCut see {@link #lastOverdueCut}; release 0.4.0 omits it
+   * @param lastOverdueCut see {@link #lastOverdueCut}; release 0.4.0 omits it, so any of its cuts
+   *     may be one
    */
-  record State(SortedTable.State times, long firstCut, long completeTime, long lastOverdueCut) {
-    static final State EMPTY = new State(SortedTable.State.EMPTY, Long.MAX_VALUE, Times.NONE, 0);
+  record State(
+      SortedTable.State times, long firstCut, long completeTime, @Nullable Long lastOverdueCut) {
+    static final State EMPTY = new State(SortedTable.State.EMPTY, Long.MAX_VALUE, Times.NONE, 0L);
   }
 
   final SortedTable table;
@@ -67,7 +69,7 @@ public final class ExpiryTable {
     this.configs = configs;
     firstCut = state.firstCut;
     completeTime = state.completeTime;
-    lastOverdueCut = state.lastOverdueCut;
+    lastOverdueCut = Objects.requireNonNullElse(state.lastOverdueCut, appliedCut);
     this.minRetainedTime =
         Objects.requireNonNullElse(
             minRetainedTime, Math.max(getRetainedTime(appliedCut), -DeadlineTable.TIME_LIMIT));
