@@ -7,10 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.base.Preconditions;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import labeljoin.core.aggregate.RecentErasures;
 import labeljoin.core.runtime.Endpoint;
+import labeljoin.node.erasure.ErasureCoordinator;
 import labeljoin.node.erasure.ErasureProtocol;
+import labeljoin.testkit.SimulatedMachine;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -93,6 +97,39 @@ class AggregateErasureTest {
         .containsEntry("card_count", 1.0)
         .containsEntry("merchant_count", 1.0);
     assertThat(probeAggregates("d")).containsEntry("card_count", 0.0);
+  }
+
+  /**
+   * The job logs its tombstones in batches, of which each waits for the other scorers' timeouts.
+   */
+  @Test
+  void aRestoredClusterCountsNoPaymentOfItsErasuresFile() {
+    fixture.applyCuts();
+    for (SimulatedMachine machine : fixture.simulator.getMachines()) {
+      machine.kill();
+      machine.getDisk().wipe("aggregates/");
+    }
+    fixture.simulator.runForMillis(1000);
+    Map<String, byte[]> metadata = new TreeMap<>();
+    ErasureCoordinator.addRestoreJob(
+        metadata,
+        Stream.concat(IntStream.range(0, 6000).mapToObj(index -> "x" + index), Stream.of("kept"))
+            .toList());
+    metadata.forEach(fixture.simulator.getMetadata()::putEntry);
+    fixture
+        .simulator
+        .getNetwork()
+        .setFilter((_, _, endpoint, _) -> endpoint.name().equals("erasure.log-tombstones"));
+    fixture.simulator.getMachines().forEach(machine -> fixture.cluster.start(machine.getId()));
+    fixture.simulator.runForMillis(15_000);
+    scorePayment("early", "c", 0);
+
+    fixture.simulator.getNetwork().setFilter((_, _, _, _) -> false);
+    fixture.simulator.runForMillis(10_000);
+    fixture.waitUntilReplicated();
+
+    assertThat(fixture.readAggregates("early").getFirst()).doesNotContainKey("card_count");
+    assertThat(probeAggregates("c")).containsEntry("card_count", 1.0);
   }
 
   private Map<String, Double> probeAggregates(String card) {

@@ -135,6 +135,59 @@ class ErasureTest {
     fixture.waitForVersions(2, TrainingFixture.TIMEOUT_MILLIS);
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, false", "true, true", "false, true"})
+  void aLongerRetentionKeepsTheDeadlineOfAnEarlierErasure(boolean isFinalized, boolean isIdle) {
+    String configYaml = CONFIG_YAML + "cold_storage: {url: 's3://bucket', hot_period: 5h}";
+    fixture =
+        isFinalized
+            ? new TrainingFixture(3, 3, configYaml)
+            : TrainingFixture.createUnfinalized(3, 3, configYaml);
+    scoreFraud("cold", MARKER);
+    fixture.simulator.runForMillis(2 * DAY / SPEED);
+    Preconditions.checkState(isInBucket(MARKER), "the card is not in cold storage");
+    if (isIdle) {
+      fixture.traffic.stopPayments();
+      fixture.runAdminCommand(ModelAdmin::pause);
+    }
+    scoreFraud("recent", MARKER);
+    assertThat(waitForJob(startErasure()).result().matchedIds()).hasSize(2);
+    long deadline = fixture.simulator.getEventTime() + RETENTION / 8;
+
+    fixture.cluster.callUntilAvailable(
+        scorer -> scorer.admin().setRetention(3650 * DAY).thenApply(_ -> true));
+    // A later erasure must not take the earlier one into its batch.
+    fixture.simulator.runForMillis(DAY / 2 / SPEED);
+    callController(ErasureProtocol.START, new ErasureProtocol.Selection(null, List.of("later")));
+    fixture.simulator.runForMillis((deadline - fixture.simulator.getEventTime()) / SPEED);
+
+    assertThat(fixture.listFilesContaining(MARKER)).isEmpty();
+    // The bucket's objects are deleted by passes that are at least 10 s of wall time apart.
+    fixture.simulator.runForMillis(30_000);
+    assertThat(isInBucket(MARKER)).isFalse();
+  }
+
+  @Test
+  void anErasedCardLeavesTheBucketByTheDeadlineOfAShorterRetention() {
+    fixture =
+        new TrainingFixture(
+            3,
+            3,
+            CONFIG_YAML.replace("retention: 16d", "retention: 3650d")
+                + "cold_storage: {url: 's3://bucket', hot_period: 5h}");
+    fixture.simulator.runForMillis(15_000);
+    fixture.cluster.callUntilAvailable(
+        scorer -> scorer.admin().setRetention(RETENTION).thenApply(_ -> true));
+    scoreFraud("pay", MARKER);
+    fixture.simulator.runForMillis(2 * DAY / SPEED);
+    Preconditions.checkState(isInBucket(MARKER), "the card is not in cold storage");
+
+    waitForJob(startErasure());
+    fixture.simulator.runForMillis(RETENTION / 8 / SPEED + 30_000);
+
+    assertThat(isInBucket(MARKER)).isFalse();
+  }
+
   enum NodeState {
     BUSY,
     IDLE,

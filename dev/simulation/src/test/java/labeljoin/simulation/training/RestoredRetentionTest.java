@@ -5,22 +5,30 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import labeljoin.control.admin.ProtocolRegistry;
+import labeljoin.control.admin.SchemaRegistry;
 import labeljoin.control.source.SourceStorage;
 import labeljoin.core.config.Role;
+import labeljoin.core.config.Times;
 import labeljoin.core.format.Envelope;
 import labeljoin.learning.trainer.protocol.CheckpointPointer;
 import labeljoin.testkit.SimulatedMachine;
 import labeljoin.testkit.Simulator;
+import labeljoin.workload.api.ClusterReader;
+import labeljoin.workload.api.Example;
 import labeljoin.workload.api.Label;
 import labeljoin.workload.api.LabelBatch;
 import labeljoin.workload.api.ScoreRequest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What expires between a restore and the first {@code sources resume}, and afterwards. */
@@ -72,6 +80,57 @@ class RestoredRetentionTest {
     simulator.runForMillis(25_000);
 
     assertThat(countMarkersInNewestCheckpoint()).isEqualTo(expectedCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void whatTheSourceHadExpiredAtAnErasureNeverReturns(
+      boolean knowsExpiryTime, boolean extendsRetention) {
+    fixture = new TrainingFixture(1, 3, CONFIG_YAML.replace("[1h, 12h]", "[1h]"));
+    simulator = fixture.simulator;
+    simulator.runForMillis(3000);
+    long eventTime = simulator.getEventTime();
+    scorePayment(eventTime);
+    simulator.runForMillis(3000);
+    fixture.traffic.stopPayments();
+    fixture.traffic.stopFeeds();
+    assertVisible(true);
+    int backupVersion = fixture.cluster.getNode("n1").state().getProtocolVersion();
+    simulator.getMachines().forEach(SimulatedMachine::kill);
+    simulator.runForMillis(20_000);
+    Map<String, byte[]> values = new TreeMap<>();
+    SchemaRegistry.addRestoreTimes(
+        values,
+        simulator.getCluster().clockAnchorWallMillis() + simulator.getNowMillis(),
+        knowsExpiryTime ? eventTime + 1 : Times.NONE);
+
+    startRestoredNodes(values, backupVersion);
+    assertVisible(false);
+
+    if (extendsRetention) {
+      fixture.cluster.callUntilAvailable(
+          scorer -> scorer.admin().setRetention(30 * DAY).thenApply(_ -> true));
+    }
+    // Without that time, the source may have had the longer retention before the payment expired.
+    boolean isKept = extendsRetention && !knowsExpiryTime;
+    assertVisible(isKept);
+    fixture.cluster.callUntilAvailable(
+        scorer -> scorer.admin().resumeSource(0, null, false, null).thenApply(_ -> true));
+    for (int count = 0; count < 10; count++) {
+      assertVisible(isKept);
+      simulator.runForMillis(2000);
+    }
+    assertThat(fixture.cluster.flush().getExpiryTime() > eventTime).isEqualTo(!isKept);
+  }
+
+  private void assertVisible(boolean isVisible) {
+    long cut = fixture.reader.flush();
+    List<String> requestIds = new ArrayList<>();
+    Consumer<Example> addId = example -> requestIds.add(example.record().request().requestId());
+    fixture.reader.readExamples(new ClusterReader.ExampleQuery("1h", cut, null, null), addId);
+    fixture.reader.readExampleChanges(0, cut, addId);
+    assertThat(Collections.frequency(requestIds, "early")).isEqualTo(isVisible ? 2 : 0);
+    assertThat(fixture.reader.getPrediction("early").records()).hasSize(isVisible ? 1 : 0);
   }
 
   private long countMarkersInNewestCheckpoint() {
@@ -143,7 +202,10 @@ class RestoredRetentionTest {
     int backupVersion = fixture.cluster.getNode("n1").state().getProtocolVersion();
     simulator.getMachines().forEach(SimulatedMachine::kill);
     simulator.runForMillis(1000);
-    Map<String, byte[]> values = new TreeMap<>();
+    startRestoredNodes(new TreeMap<>(), backupVersion);
+  }
+
+  private void startRestoredNodes(Map<String, byte[]> values, int backupVersion) {
     values.put("control.protocol-version", new Envelope("LJPV", 1).encode(backupVersion));
     ProtocolRegistry.raiseRestoredVersion(values);
     SourceStorage.requireResend(values, simulator.getCluster().config());

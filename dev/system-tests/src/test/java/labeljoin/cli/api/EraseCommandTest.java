@@ -44,18 +44,23 @@ class EraseCommandTest {
       for (String requestId : List.of("a1", "a2", "b1", "c1")) {
         api.score(requestId, eventTime, Map.of("card", requestId.substring(0, 1) + "=card"));
       }
+      api.score("old", eventTime.minus(Duration.ofDays(170)), Map.of("card", "a=card"));
       api.sendLabels("issuer", List.of(createLabel("a1", eventTime, "fraud", 0)));
       waitUntil(
           "the payments have examples",
           () -> {
             api.sendWatermark("issuer", readClock());
-            return api.getLines("/v1/examples?window=1h").size() == 4;
+            return api.getLines("/v1/examples?window=1h").size() == 5;
           });
       long earlierCut = api.flush().get("cut").asLong();
       Path backups = Files.createDirectory(directory.resolve("backups"));
       runAdminCommand(cluster, "backup", "--to=" + backups);
       Path erasures = directory.resolve("erasures.txt");
       assertBadInputIsRefused(cluster);
+      runAdminCommand(cluster, "retention", "set", "160d");
+      waitUntil(
+          "the old payment has expired",
+          () -> api.send("/v1/predictions/old", null).statusCode() == 404);
 
       for (int count = 0; count < 2; count++) {
         assertThat(
@@ -105,6 +110,7 @@ class EraseCommandTest {
       cluster.replaceByRestore("--from=" + backups, "--erasures=" + erasures);
       api = new ApiCaller(cluster.get());
       assertErased(earlierCut);
+      assertThat(api.send("/v1/predictions/old", null).statusCode()).isEqualTo(404);
     }
   }
 

@@ -3,6 +3,7 @@ package labeljoin.aggregates.copy;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import labeljoin.aggregates.copy.AggregateProtocol.Answers;
 import labeljoin.aggregates.copy.AggregateProtocol.Batch;
@@ -15,6 +16,7 @@ import labeljoin.aggregates.placement.Slot;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.ClusterState;
 import labeljoin.core.cluster.ProtocolVersions;
+import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.runtime.EventLoop;
 import labeljoin.core.runtime.NodeContext;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +41,7 @@ final class SlotCopy {
   private record WaitingRead(Batch batch, long arrivalMillis, CompletableFuture<Answers> result) {}
 
   private final NodeContext context;
+  private final ClusterState state;
   private final Slot slot;
   private final List<CopyShard> shards;
   private final ShardSplitter splitter;
@@ -64,6 +67,7 @@ final class SlotCopy {
       List<CopyShard> shards,
       Runnable onObsolete) {
     context = copyContext.node();
+    state = copyContext.state();
     this.slot = slot;
     this.shards = shards;
     splitter = new ShardSplitter(shards.size());
@@ -78,7 +82,7 @@ final class SlotCopy {
     loop.repeatMillis(
         CUT_SAMPLE_PERIOD_MILLIS,
         () -> {
-          if (follower.hasExpired() && !canServeUntilReplaced(copyContext.state())) {
+          if (follower.hasExpired() && !canServeUntilReplaced()) {
             onObsolete.run();
           }
         });
@@ -131,7 +135,7 @@ final class SlotCopy {
    * A copy that cannot follow the join answers as it does while the join is down. Its peers have
    * often lagged with it, so to empty it would leave the slot without values.
    */
-  private boolean canServeUntilReplaced(ClusterState state) {
+  private boolean canServeUntilReplaced() {
     return isInSync() && state.getProtocolVersion() >= ProtocolVersions.RELEASE_0_4_1;
   }
 
@@ -319,6 +323,9 @@ final class SlotCopy {
 
   void followCut(long joinedCut) {
     flushSections();
-    follower.followCut(joinedCut);
+    // A restored join has the payments of `restore --erasures` until that cut.
+    if (joinedCut >= Objects.requireNonNullElse(state.get(StateKeys.ERASURE_CUT), 0L)) {
+      follower.followCut(joinedCut);
+    }
   }
 }

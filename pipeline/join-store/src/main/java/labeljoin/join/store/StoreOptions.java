@@ -126,11 +126,12 @@ public record StoreOptions(
   }
 
   /**
-   * Returns how long the changes of a cut stay readable for a reproduction. A version can be
-   * reproduced for 1/32 of the retention, from a checkpoint that is up to 1/64 older.
+   * Returns how long, at {@code time}, the changes of a cut stay readable for a reproduction. A
+   * version can be reproduced for 1/32 of the retention, from a checkpoint that is up to 1/64
+   * older.
    */
-  public long getReproductionMillis() {
-    return config().retentionMillis() / 64 * 3;
+  public long getReproductionMillis(long time) {
+    return config().computeErasureDelayMillis(time, retentionMillis -> retentionMillis / 64 * 3);
   }
 
   public StoreOptions withRange(HashRange newRange) {

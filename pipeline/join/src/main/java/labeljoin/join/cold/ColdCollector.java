@@ -106,10 +106,12 @@ public final class ColdCollector {
 
   private long getPeriodMillis() {
     PipelineConfig config = state.getConfig(context);
+    long eventMillis =
+        config.computeErasureDelayMillis(
+            context.getClusterClock().getEventTime(),
+            retentionMillis -> retentionMillis / PASSES_PER_RETENTION);
     return Math.clamp(
-        (long) (config.retentionMillis() / config.clockSpeed() / PASSES_PER_RETENTION),
-        MIN_PERIOD_MILLIS,
-        MAX_PERIOD_MILLIS);
+        (long) (eventMillis / config.clockSpeed()), MIN_PERIOD_MILLIS, MAX_PERIOD_MILLIS);
   }
 
   /** Sets what the next passes cover; the first call starts them. Call it on one thread. */
@@ -160,9 +162,19 @@ public final class ColdCollector {
               () -> runNextPass(ranges))
           .startListing();
     } else {
-      loop.scheduleMillis(
-          problem == null ? getPeriodMillis() : Math.min(getPeriodMillis(), MAX_RECHECK_MILLIS),
-          this::startPasses);
+      schedulePasses(clock.getMonotonicMillis());
+    }
+  }
+
+  /** Reads the period again while it waits, since a shorter retention shortens it. */
+  private void schedulePasses(long lastEndMillis) {
+    long periodMillis =
+        problem == null ? getPeriodMillis() : Math.min(getPeriodMillis(), MAX_RECHECK_MILLIS);
+    long remainingMillis = lastEndMillis + periodMillis - clock.getMonotonicMillis();
+    if (remainingMillis > MIN_PERIOD_MILLIS) {
+      loop.scheduleMillis(MIN_PERIOD_MILLIS, () -> schedulePasses(lastEndMillis));
+    } else {
+      loop.scheduleMillis(Math.max(0, remainingMillis), this::startPasses);
     }
   }
 

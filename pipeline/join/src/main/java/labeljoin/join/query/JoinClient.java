@@ -145,7 +145,9 @@ public final class JoinClient implements JoinReader {
 
   /** Returns the time that a read at {@code clockTime} must reflect, however far the join lags. */
   private long subtractDelay(long clockTime) {
-    return clockTime - clock.toEventDuration(MAX_EXPIRY_DELAY_MILLIS);
+    return state
+        .getConfig(context)
+        .limitReadTime(clockTime - clock.toEventDuration(MAX_EXPIRY_DELAY_MILLIS));
   }
 
   @Override

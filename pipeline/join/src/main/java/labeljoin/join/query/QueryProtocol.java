@@ -67,8 +67,8 @@ public final class QueryProtocol {
           "join.close-scan", 1, ScanId.class, Endpoint.Empty.class, Endpoint.TrafficClass.BULK);
 
   /**
-   * The controller answers with a cut that holds every finished erasure, or with 0. An export asks
-   * it first, since both its reader and a former owner may have missed an erasure.
+   * The controller answers with a joined cut that holds every finished erasure. An export asks it
+   * first, since both its reader and a former owner may have missed an erasure or an expiry.
    */
   public static final Endpoint<Endpoint.Empty, Long> READ_ERASURE_CUT =
       new Endpoint<>(

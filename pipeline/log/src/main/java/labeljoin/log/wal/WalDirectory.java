@@ -136,9 +136,12 @@ public final class WalDirectory {
     this.maxFileAgeMillis =
         () -> {
           PipelineConfig config = configSupplier.get();
+          long eventMillis =
+              config.computeErasureDelayMillis(
+                  context.getClusterClock().getEventTime(),
+                  retentionMillis -> retentionMillis / 48);
           return Math.max(
-              limits.truncationSlackMillis(),
-              (long) (config.retentionMillis() / config.clockSpeed() / 48));
+              limits.truncationSlackMillis(), (long) (eventMillis / config.clockSpeed()));
         };
     this.nodeBudget = context.getDiskBudget();
     this.budget =

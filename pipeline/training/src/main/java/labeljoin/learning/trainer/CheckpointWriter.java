@@ -56,10 +56,12 @@ final class CheckpointWriter {
       PipelineConfig config, TrainingState state, FeedMonitor monitor, long elapsedMillis) {
     // The join keeps no older base's rounds readable, so a base is due one round early. It also
     // erases only what had expired at the last checkpoint.
-    long baseInterval =
-        config.retentionMillis() / BASES_PER_RETENTION - config.trainingIntervalMillis();
-    replayMillis += elapsedMillis;
     TrainingState.Totals totals = state.getTotals();
+    long baseInterval =
+        config.computeErasureDelayMillis(
+                totals.cutTime(), retentionMillis -> retentionMillis / BASES_PER_RETENTION)
+            - config.trainingIntervalMillis();
+    replayMillis += elapsedMillis;
     if (uploading || totals.round() == lastRound || !isDue(totals, baseInterval)) {
       return CompletableFuture.completedFuture(false);
     }

@@ -251,7 +251,12 @@ final class TrainerSession {
     long trainedTime = runner.getState().getTotals().cutTime();
     return isModelDue(time)
         || (lastResult == null && holdReason == null)
-        || trainedTime <= time - getConfig().retentionMillis() / ROUNDS_PER_RETENTION;
+        || trainedTime <= time - computePeriodMillis(time, ROUNDS_PER_RETENTION);
+  }
+
+  private long computePeriodMillis(long time, int periodsPerRetention) {
+    return getConfig()
+        .computeErasureDelayMillis(time, retentionMillis -> retentionMillis / periodsPerRetention);
   }
 
   private CompletableFuture<?> examineCut(CompletableFuture<CutSummary> summary) {
@@ -332,10 +337,9 @@ final class TrainerSession {
     monitor.setConfig(getConfig());
     monitor.setCalendars(getAssignment().statements().declarations().calendars());
     monitor.observe(cut, activity, getAssignment().acceptedCut());
-    long retentionMillis = getConfig().retentionMillis();
     if (monitor.hasFraudSpike()
         && runner.getState().getTotals().cutTime()
-            > cut.time() - retentionMillis / SPIKE_ROUNDS_PER_RETENTION) {
+            > cut.time() - computePeriodMillis(cut.time(), SPIKE_ROUNDS_PER_RETENTION)) {
       examinedCut = cut.number();
       updateHoldReason(monitor.findHoldReason());
       Optional.ofNullable(holdReason).ifPresent(metrics::recordRefusal);
@@ -442,7 +446,7 @@ final class TrainerSession {
     return newest != null
         && finished.afterCutTime() != Times.NONE
         && newest.time() - finished.afterCutTime()
-            > getConfig().retentionMillis() / ROUNDS_PER_RETENTION
+            > computePeriodMillis(newest.time(), ROUNDS_PER_RETENTION)
                 + context.getClusterClock().toEventDuration(MIN_OUTAGE_MILLIS);
   }
 

@@ -23,6 +23,7 @@ import labeljoin.core.cluster.ProtocolVersions;
 import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.config.AggregateParser;
 import labeljoin.core.config.PipelineConfig;
+import labeljoin.core.config.Times;
 import labeljoin.core.config.YamlField;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.cut.Expiry;
@@ -64,6 +65,13 @@ public final class SchemaRegistry {
   private static final String UNANNOUNCED_KEY = KEY + "-unannounced";
 
   private static final Set<String> PENDING_KEYS = Set.of(PREVIOUS_KEY, UNANNOUNCED_KEY);
+
+  private static final String RESTORE_KEY = KEY + "-restore";
+  private static final Envelope RESTORE_ENVELOPE = new Envelope("LJRX", 1);
+
+  /** What {@code labeljoin restore} contributes to a {@link ConfigChange.Restore}. */
+  private record RestoreTimes(long wallMillis, long expiryTime) {}
+
   private static final long RETRY_DELAY_MILLIS = 100;
   private static final Envelope ENVELOPE = new Envelope("LJSC", 3, 1);
 
@@ -81,6 +89,7 @@ public final class SchemaRegistry {
   private PolicySchedule policies = PolicySchedule.EMPTY;
   private List<ConfigChange> configChanges = List.of();
   private PipelineConfig config;
+  private @Nullable RestoreTimes restoreTimes;
   private CompletableFuture<?> lastChange = CompletableFuture.completedFuture(true);
 
   /** Whether scorers of two zones answered just before the present change started. */
@@ -113,6 +122,16 @@ public final class SchemaRegistry {
         : initial.applyChanges(ENVELOPE.decode(value, Schema.class).configChanges());
   }
 
+  /**
+   * Adds the time of its restore to a backup's {@code metadata}.
+   *
+   * @param expiryTime one that the backup's cluster has reached, or {@link Times#NONE}
+   */
+  public static void addRestoreTimes(
+      Map<String, byte[]> metadata, long wallMillis, long expiryTime) {
+    metadata.put(RESTORE_KEY, RESTORE_ENVELOPE.encode(new RestoreTimes(wallMillis, expiryTime)));
+  }
+
   private static Schema decodeSchema(ControllerTerm term, Map<String, byte[]> values) {
     byte[] value = values.get(KEY);
     return value == null
@@ -125,6 +144,9 @@ public final class SchemaRegistry {
         .thenCompose(
             values -> {
               Schema schema = decodeSchema(term, values);
+              byte[] restore = values.get(RESTORE_KEY);
+              restoreTimes =
+                  restore == null ? null : RESTORE_ENVELOPE.decode(restore, RestoreTimes.class);
               byte[] previous = values.get(PREVIOUS_KEY);
               if (previous == null) {
                 setSchema(schema);
@@ -193,26 +215,42 @@ public final class SchemaRegistry {
    * and command.
    */
   public void suspendExpiryUntilResume(SourceRegistry sources, CutStore cuts) {
+    ConfigChange.Restore restore = findNewRestore(cuts.getNewestSummary());
     if (sources.awaitsFirstResume()
-        && !config.isExpirySuspended()
+        && (!config.isExpirySuspended() || restore != null)
         && cuts.getNewestSummary().number() > 0
         && term.getProtocolVersion() >= ProtocolVersions.RELEASE_0_4_1) {
-      var _ = setExpirySuspended(true, cuts);
+      appendChange(
+          ConfigChange.suspendExpiry(config.retentionMillis(), cuts.getPlannedTime(), restore));
+      var _ = commitSchema();
     }
     term.subscribe(
         StateKeys.SOURCES,
         _ -> {
           if (config.isExpirySuspended() && !sources.awaitsFirstResume()) {
-            var _ = enqueueChange(CommandGuard.NONE, () -> setExpirySuspended(false, cuts));
+            var _ = enqueueChange(CommandGuard.NONE, () -> resumeExpiry(cuts));
           }
         });
   }
 
-  private CompletableFuture<?> setExpirySuspended(boolean suspended, CutStore cuts) {
-    if (suspended != config.isExpirySuspended()) {
-      appendChange(
-          ConfigChange.setRetention(
-              config.retentionMillis(), cuts.getPlannedTime(), suspended, null));
+  /** Returns the restore that the configuration lacks, or null. */
+  private ConfigChange.@Nullable Restore findNewRestore(CutSummary backupCut) {
+    if (restoreTimes == null) {
+      return null;
+    }
+    long time = term.getContext().getClusterClock().toEventTime(restoreTimes.wallMillis);
+    ConfigChange.Restore previous = config.restore();
+    return previous != null && previous.time() == time
+        ? null
+        : new ConfigChange.Restore(
+            time,
+            Expiry.computeCompleteTime(config, backupCut.adaptToConfig(config).frontiers()),
+            Math.max(restoreTimes.expiryTime, config.getSourceExpiryTime()));
+  }
+
+  private CompletableFuture<?> resumeExpiry(CutStore cuts) {
+    if (config.isExpirySuspended()) {
+      appendChange(ConfigChange.setRetention(config.retentionMillis(), cuts.getPlannedTime()));
     }
     return commitSchema();
   }

@@ -3,6 +3,8 @@ package labeljoin.core.config;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import labeljoin.core.record.ConfigChange;
@@ -28,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param minRetainedTime earlier event times had left the retention of an earlier version
  * @param maxDeletionTime the time at which expiry is suspended, or {@link Long#MAX_VALUE}
  * @param shorterRetentions those that a longer one has replaced
+ * @param restore the last one, or null
  */
 public record PipelineConfig(
     @Nullable Long clockOrigin,
@@ -45,9 +48,18 @@ public record PipelineConfig(
     List<Integer> sourcePrecedence,
     long minRetainedTime,
     long maxDeletionTime,
-    List<ShorterRetention> shorterRetentions) {
-  /** A replaced retention, which still applies to the predictions before {@code endTime}. */
-  public record ShorterRetention(long lengthMillis, long endTime) {}
+    List<ShorterRetention> shorterRetentions,
+    ConfigChange.@Nullable Restore restore) {
+  /**
+   * A replaced retention, which still applies to the predictions before {@code endTime}.
+   *
+   * @param endTime {@link Times#NONE} before {@code ProtocolVersions.RELEASE_0_4_1}
+   * @param lastCutTime the deletion time of the last cut that had it
+   */
+  public record ShorterRetention(long lengthMillis, long endTime, long lastCutTime) {}
+
+  /** Erased and expired records leave the disks within this part of the retention. */
+  private static final int DEADLINES_PER_RETENTION = 8;
 
   public static final int MAX_WINDOW_COUNT = 16;
   public static final int MAX_SOURCE_COUNT = 32;
@@ -85,7 +97,8 @@ public record PipelineConfig(
         IntStream.range(0, labelSources.size()).boxed().toList(),
         Times.NONE,
         Long.MAX_VALUE,
-        List.of());
+        List.of(),
+        null);
   }
 
   /** Creates version 0 without cold storage. */
@@ -141,13 +154,23 @@ public record PipelineConfig(
       sources.add(change.source().source());
     }
     ConfigChange.Retention retention = change.retention();
+    long nextMinRetainedTime = minRetainedTime;
     long nextMaxDeletionTime = maxDeletionTime;
+    ConfigChange.Restore nextRestore = restore;
     List<ShorterRetention> nextShorterRetentions = new ArrayList<>(shorterRetentions);
     if (retention != null) {
-      if (retention.completeTime() != null && retention.lengthMillis() > retentionMillis) {
+      if (retention.lengthMillis() > retentionMillis && retention.deletionTime() != Times.NONE) {
         long endTime =
-            Math.min(getExpirableTime(retention.deletionTime()), retention.completeTime());
-        nextShorterRetentions.add(new ShorterRetention(retentionMillis, endTime));
+            Math.min(
+                getExpirableTime(retention.deletionTime()),
+                Objects.requireNonNullElse(retention.completeTime(), Times.NONE));
+        nextShorterRetentions.add(
+            new ShorterRetention(retentionMillis, endTime, retention.deletionTime()));
+      }
+      nextMinRetainedTime = getRetainedTime(retention.deletionTime());
+      if (retention.restore() != null) {
+        nextRestore = retention.restore();
+        nextMinRetainedTime = Math.max(nextMinRetainedTime, nextRestore.expiryTime());
       }
       nextMaxDeletionTime =
           retention.suspended()
@@ -168,9 +191,10 @@ public record PipelineConfig(
         initialColdStorage,
         version + 1,
         List.copyOf(precedence),
-        retention == null ? minRetainedTime : getRetainedTime(retention.deletionTime()),
+        nextMinRetainedTime,
         nextMaxDeletionTime,
-        List.copyOf(nextShorterRetentions));
+        List.copyOf(nextShorterRetentions),
+        nextRestore);
   }
 
   /** Returns this version with only the windows of version 0, which are in ascending length. */
@@ -191,7 +215,8 @@ public record PipelineConfig(
         sourcePrecedence,
         minRetainedTime,
         maxDeletionTime,
-        shorterRetentions);
+        shorterRetentions,
+        restore);
   }
 
   /** Returns the time from which ages count at {@code time}, for whatever they delete. */
@@ -225,7 +250,7 @@ public record PipelineConfig(
       return Times.NONE;
     }
     long deletionTime = limitDeletionTime(time);
-    long expirableTime = deletionTime - retentionMillis;
+    long expirableTime = Math.max(deletionTime - retentionMillis, getSourceExpiryTime());
     for (ShorterRetention shorter : shorterRetentions) {
       expirableTime =
           Math.max(expirableTime, Math.min(shorter.endTime, deletionTime - shorter.lengthMillis));
@@ -240,7 +265,57 @@ public record PipelineConfig(
   public long getExpiryStopTime() {
     return shorterRetentions.stream()
         .mapToLong(ShorterRetention::endTime)
-        .reduce(Times.NONE, Math::max);
+        .reduce(getSourceExpiryTime(), Math::max);
+  }
+
+  /**
+   * Returns the clock time by which a read may hide expired predictions at {@code time}. A store
+   * that has yet to apply a longer retention would hide live ones, so it is the time of that change
+   * while the longer retention expires nothing.
+   */
+  public long limitReadTime(long time) {
+    return shorterRetentions.stream()
+        .filter(shorter -> time - retentionMillis < shorter.lastCutTime - shorter.lengthMillis)
+        .mapToLong(ShorterRetention::lastCutTime)
+        .reduce(time, Math::min);
+  }
+
+  /** Returns the expiry time that the source of a restore is known to have reached. */
+  public long getSourceExpiryTime() {
+    return restore == null ? Times.NONE : restore.expiryTime();
+  }
+
+  /**
+   * Returns the event time before which reads hide predictions at {@code time}, since the source of
+   * a restore may have expired them, and then erased their cardholder. They stay in the files while
+   * expiry is suspended, and a longer retention shows those that it covers.
+   */
+  public long getHiddenTime(long time) {
+    return restore == null || time == Times.NONE
+        ? Times.NONE
+        : Math.max(
+            restore.expiryTime(),
+            Math.min(restore.completeTime(), Math.min(time, restore.time()) - retentionMillis));
+  }
+
+  /**
+   * Returns how long ago, at {@code time}, a step towards the erasure deadline must have become
+   * possible to be due. A longer retention does not postpone the deadline of an earlier erasure, so
+   * the shorter one sets the delay of all that precedes that deadline.
+   *
+   * @param getDelayMillis returns the step's delay for a retention
+   */
+  public long computeErasureDelayMillis(long time, LongUnaryOperator getDelayMillis) {
+    long delayMillis = getDelayMillis.applyAsLong(retentionMillis);
+    for (ShorterRetention shorter : shorterRetentions) {
+      long deadline = shorter.lastCutTime + shorter.lengthMillis / DEADLINES_PER_RETENTION;
+      long overdueMillis = time > deadline ? time - deadline : 0;
+      delayMillis =
+          Math.min(
+              delayMillis,
+              Math.max(getDelayMillis.applyAsLong(shorter.lengthMillis), overdueMillis));
+    }
+    return delayMillis;
   }
 
   /** Returns the index of the source {@code name}, or -1. */

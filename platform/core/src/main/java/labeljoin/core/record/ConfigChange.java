@@ -24,12 +24,23 @@ public record ConfigChange(
    *     in progress, until a later change; set only from {@code ProtocolVersions.RELEASE_0_4_1} on
    * @param completeTime earlier predictions that are past the previous retention expire even if the
    *     new one is longer; null before {@code ProtocolVersions.RELEASE_0_4_1}
+   * @param restore set in a restored cluster's first change
    */
   public record Retention(
       long lengthMillis,
       long deletionTime,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean suspended,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long completeTime) {}
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long completeTime,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Restore restore) {}
+
+  /**
+   * What a restored cluster knows of the predictions that its source has expired since the backup.
+   *
+   * @param time the event time of the restore
+   * @param completeTime earlier predictions have all of their examples in the backup
+   * @param expiryTime earlier predictions had expired at an erasure; {@code Times.NONE} if unknown
+   */
+  public record Restore(long time, long completeTime, long expiryTime) {}
 
   public static ConfigChange addSource(LabelSource source, @Nullable String before) {
     return new ConfigChange(new NewSource(source, before), null, null);
@@ -46,6 +57,14 @@ public record ConfigChange(
   public static ConfigChange setRetention(
       long lengthMillis, long deletionTime, boolean suspended, @Nullable Long completeTime) {
     return new ConfigChange(
-        null, null, new Retention(lengthMillis, deletionTime, suspended, completeTime));
+        null, null, new Retention(lengthMillis, deletionTime, suspended, completeTime, null));
+  }
+
+  public static ConfigChange suspendExpiry(
+      long lengthMillis, long deletionTime, @Nullable Restore restore) {
+    return new ConfigChange(
+        null,
+        null,
+        new Retention(lengthMillis, deletionTime, /* suspended= */ true, null, restore));
   }
 }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import labeljoin.cli.common.BackupLocationOptions;
+import labeljoin.cli.common.ExpiryTimeFile;
 import labeljoin.cli.common.UsageException;
 import labeljoin.connectors.table.RequestIdFile;
 import labeljoin.core.config.NodeSpec;
@@ -64,7 +65,7 @@ public final class RestoreCommand implements Callable<Integer> {
       names = "--erasures",
       paramLabel = "FILE",
       description =
-          "The --output of `labeljoin erase`. The cluster erases these request ids before it answers a read.")
+          "The --output of `labeljoin erase`. The cluster erases these request ids before it answers a read, and expires what had expired by FILE.expiry, if that exists.")
   private @Nullable Path erasuresFile;
 
   @Option(names = "--verify-only", description = "Read and verify the backup, and write nothing.")
@@ -117,6 +118,10 @@ public final class RestoreCommand implements Callable<Integer> {
         erasuresFile == null
             ? Set.of()
             : RequestIdFile.readIds(erasuresFile, StandardCharsets.UTF_8).keySet();
+    long expiryTime =
+        erasuresFile == null
+            ? Times.NONE
+            : ExpiryTimeFile.readExpiryTime(erasuresFile, backup.getClusterId());
     directory.checkCanCreate(nodes, !insecure);
     backup.verifyFiles();
     NodeIdentity identity = backup.createIdentity(nodes, System.currentTimeMillis());
@@ -124,7 +129,10 @@ public final class RestoreCommand implements Callable<Integer> {
     directory.create(identity, !insecure);
     for (NodeSpec node : nodes) {
       backup.prepareNode(
-          directory.getIdentityDirectory(node.id()), identity.withSelf(node), erasedIds);
+          directory.getIdentityDirectory(node.id()),
+          identity.withSelf(node),
+          erasedIds,
+          expiryTime);
     }
   }
 }

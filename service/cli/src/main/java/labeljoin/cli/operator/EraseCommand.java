@@ -8,6 +8,7 @@ import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -17,6 +18,7 @@ import java.util.stream.Gatherers;
 import labeljoin.adminclient.ClusterException;
 import labeljoin.adminclient.OperatorClient;
 import labeljoin.adminclient.Retries;
+import labeljoin.cli.common.ExpiryTimeFile;
 import labeljoin.cli.common.UsageException;
 import labeljoin.connectors.table.RequestIdFile;
 import org.jspecify.annotations.Nullable;
@@ -75,7 +77,8 @@ public final class EraseCommand extends OperatorCommand {
   @Option(
       names = "--output",
       paramLabel = "FILE",
-      description = "Adds the erased ids to this file, for `labeljoin restore --erasures`.")
+      description =
+          "Adds the erased ids to this file, for `labeljoin restore --erasures`. With --feature, FILE.expiry gets the time before which payments had expired.")
   private @Nullable Path outputFile;
 
   private boolean omitsOutputIds;
@@ -155,6 +158,12 @@ public final class EraseCommand extends OperatorCommand {
       List<String> matchedIds = readIds(status, "matched_request_ids");
       erasedCount += matchedIds.size();
       saveIds(matchedIds);
+      if (outputFile != null && status.hasNonNull("expiry_time")) {
+        ExpiryTimeFile.addExpiryTime(
+            outputFile,
+            status.path("cluster_id").asText(),
+            Instant.parse(status.get("expiry_time").asText()).toEpochMilli());
+      }
       if (!status.hasNonNull("next_after_request_id")) {
         output.println("Erased " + formatCount(erasedCount) + ".");
         return;

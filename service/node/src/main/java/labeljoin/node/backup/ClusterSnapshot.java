@@ -52,6 +52,19 @@ public record ClusterSnapshot(
     return wallMillis + clockLagMillis;
   }
 
+  public ClusterSnapshot withMetadata(Map<String, byte[]> newMetadata) {
+    return new ClusterSnapshot(
+        cut,
+        cutTime,
+        wallMillis,
+        clockLagMillis,
+        modelVersion,
+        members,
+        newMetadata,
+        archiveFiles,
+        partitions);
+  }
+
   public byte[] encode() {
     return ENVELOPE.encode(this);
   }

@@ -26,13 +26,13 @@ import labeljoin.core.cluster.TimedCommand;
 import labeljoin.core.config.Role;
 import labeljoin.core.cut.Cuts;
 import labeljoin.core.format.Envelope;
+import labeljoin.core.join.JoinProgress;
 import labeljoin.core.join.JoinReader;
 import labeljoin.core.record.IdHasher;
 import labeljoin.core.runtime.Endpoint;
 import labeljoin.core.runtime.EventLoop;
 import labeljoin.core.runtime.RetryPolicy;
 import labeljoin.join.query.QueryProtocol;
-import labeljoin.node.backup.ClusterSnapshot;
 import labeljoin.node.erasure.ErasureProtocol.Result;
 import labeljoin.node.erasure.ErasureProtocol.Selection;
 import labeljoin.node.erasure.ErasureProtocol.State;
@@ -120,10 +120,8 @@ public final class ErasureCoordinator {
     return term.read(KEY_PREFIX).thenAccept(new ErasureCoordinator(term, cuts, join)::resumeJobs);
   }
 
-  /** Returns {@code snapshot} with a job that erases {@code requestIds} before any read. */
-  public static ClusterSnapshot addRestoreJob(
-      ClusterSnapshot snapshot, Collection<String> requestIds) {
-    Map<String, byte[]> metadata = new TreeMap<>(snapshot.metadata());
+  /** Adds a job to a backup's {@code metadata}, which erases {@code requestIds} before any read. */
+  public static void addRestoreJob(Map<String, byte[]> metadata, Collection<String> requestIds) {
     Set<String> allIds = new LinkedHashSet<>(requestIds);
     byte[] earlier = metadata.get(JOB_KEY_PREFIX + RESTORE_JOB_ID);
     if (earlier != null) {
@@ -131,15 +129,6 @@ public final class ErasureCoordinator {
     }
     metadata.putAll(
         encodeJob(Job.create(RESTORE_JOB_ID, new Selection(null, List.copyOf(allIds)))));
-    return new ClusterSnapshot(
-        snapshot.cut(),
-        snapshot.cutTime(),
-        snapshot.wallMillis(),
-        snapshot.modelVersion(),
-        snapshot.members(),
-        metadata,
-        snapshot.archiveFiles(),
-        snapshot.partitions());
   }
 
   private void resumeJobs(Map<String, byte[]> values) {
@@ -167,10 +156,21 @@ public final class ErasureCoordinator {
         (_, request) -> term.confirmLeadership().thenApply(_ -> getStatus(request.jobId())));
     term.serve(
         QueryProtocol.READ_ERASURE_CUT,
-        (_, _) ->
-            term.confirmLeadership()
-                .thenApply(_ -> QueryProtocol.checkErasureCut(term.get(StateKeys.ERASURE_CUT))));
+        (_, _) -> term.confirmLeadership().thenApply(_ -> getMinExportCut()));
     jobs.values().forEach(this::enqueueStage);
+  }
+
+  /**
+   * A store that replays the log can serve an earlier cut, but lacks the later erasures, expiry and
+   * changes of the retention, which apply to every cut.
+   */
+  private long getMinExportCut() {
+    JoinProgress joinProgress = term.get(StateKeys.JOIN_PROGRESS);
+    if (joinProgress == null) {
+      throw ServiceException.unavailable("the controller has not loaded the join's progress");
+    }
+    return Math.max(
+        joinProgress.joinedCut(), QueryProtocol.checkErasureCut(term.get(StateKeys.ERASURE_CUT)));
   }
 
   private CompletableFuture<ErasureProtocol.Status> addJob(Selection selection) {

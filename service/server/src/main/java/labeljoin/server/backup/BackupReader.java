@@ -4,9 +4,12 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.Collectors;
+import labeljoin.control.admin.SchemaRegistry;
 import labeljoin.core.ServiceException;
 import labeljoin.core.config.NodeSpec;
 import labeljoin.core.config.RestorePoint;
@@ -241,17 +244,27 @@ public final class BackupReader implements AutoCloseable {
     }
   }
 
-  /** Writes what a node needs for its first start into its identity directory. */
+  /**
+   * Writes what a node needs for its first start into its identity directory. The new cluster
+   * expires the predictions before {@code expiryTime}.
+   */
   public void prepareNode(
-      IdentityDirectory directory, NodeIdentity identity, Collection<String> erasedIds) {
+      IdentityDirectory directory,
+      NodeIdentity identity,
+      Collection<String> erasedIds,
+      long expiryTime) {
     NodeSpec self = identity.self();
     Set<String> paths = new HashSet<>();
     if (self.hasRole(Role.COORDINATOR)) {
+      Map<String, byte[]> metadata = new TreeMap<>(snapshot.metadata());
+      SchemaRegistry.addRestoreTimes(
+          metadata, Objects.requireNonNull(identity.restorePoint()).wallMillis(), expiryTime);
+      if (!erasedIds.isEmpty()) {
+        ErasureCoordinator.addRestoreJob(metadata, erasedIds);
+      }
       JsonFiles.writeBytes(
           directory.path().resolve(MetadataImport.SNAPSHOT_FILE),
-          erasedIds.isEmpty()
-              ? manifest.encodedSnapshot()
-              : ErasureCoordinator.addRestoreJob(snapshot, erasedIds).encode());
+          snapshot.withMetadata(metadata).encode());
       snapshot
           .archiveFiles()
           .forEach(file -> paths.add(ArchiveListing.DIRECTORY + "/" + file.name()));

@@ -10,6 +10,9 @@ import java.util.concurrent.CompletableFuture;
 import labeljoin.control.AdminClient;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.ClusterState;
+import labeljoin.core.cluster.StateKeys;
+import labeljoin.core.config.Times;
+import labeljoin.core.cut.CutSummary;
 import labeljoin.core.join.FeatureMatch;
 import labeljoin.core.record.IdHasher;
 import labeljoin.core.request.FieldNames;
@@ -21,6 +24,7 @@ import labeljoin.node.erasure.ErasureProtocol.ReusedIdAction;
 import labeljoin.server.api.Blocking;
 import labeljoin.server.api.ScorerApi;
 import labeljoin.server.http.json.JsonInput;
+import labeljoin.server.http.json.JsonOutput;
 import labeljoin.server.security.Authorizer;
 
 /** Starts erasure jobs and shows their state. A call may be sent again after a 503. */
@@ -31,6 +35,7 @@ final class ErasureRoutes {
   private static final long TIMEOUT_MILLIS = 8000;
 
   private final ClusterState state;
+  private final String clusterId;
   private final IdHasher hasher;
   private final AdminClient admin;
   private final EventLoop loop;
@@ -38,6 +43,7 @@ final class ErasureRoutes {
   ErasureRoutes(ScorerApi api, AdminClient admin) {
     this.admin = admin;
     state = api.services.state();
+    clusterId = api.services.context().getCluster().clusterId();
     hasher = new IdHasher(api.services.context().getCluster().idHashKey());
     loop = api.services.context().createLoop(Loop.ERASURE_ADMIN);
   }
@@ -68,8 +74,9 @@ final class ErasureRoutes {
                 ErasureProtocol.START, JsonInput.readBody(request.body, this::readSelection)));
   }
 
-  private static Reply awaitStatus(CompletableFuture<ErasureProtocol.Status> call) {
+  private Reply awaitStatus(CompletableFuture<ErasureProtocol.Status> call) {
     ErasureProtocol.Status status = Blocking.await(call);
+    CutSummary newestCut = state.get(StateKeys.NEWEST_CUT);
     return Reply.createJson(
         json -> {
           json.writeNumberField("job_id", status.jobId());
@@ -79,6 +86,9 @@ final class ErasureRoutes {
           writeIds(json, "reused_request_ids", status.result().reusedIds());
           writeIds(json, "unmatched_request_ids", status.result().unmatchedIds());
           json.writeStringField("next_after_request_id", status.result().nextAfterRequestId());
+          json.writeStringField("cluster_id", clusterId);
+          JsonOutput.writeTime(
+              json, "expiry_time", newestCut == null ? Times.NONE : newestCut.getExpiryTime());
         });
   }
 

@@ -17,7 +17,7 @@ final class ScanExpiry {
 
   ScanExpiry(StoreState state) {
     this.state = state;
-    initialTime = state.getExpiryTime();
+    initialTime = state.getMinVisibleTime();
     initialDroppedTime = state.getDroppedTime();
     postponed =
         initialTime < state.expiry.getExpirableTime(state.getAppliedCut())
@@ -30,6 +30,6 @@ final class ScanExpiry {
       throw new ServiceException(
           ErrorCode.EXPIRED, "predictions have expired and were erased while they were read");
     }
-    return postponed ? initialTime : state.getExpiryTime();
+    return postponed ? initialTime : state.getMinVisibleTime();
   }
 }

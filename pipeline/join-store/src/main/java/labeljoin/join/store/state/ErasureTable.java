@@ -185,7 +185,11 @@ public final class ErasureTable {
     Batch last = batches.isEmpty() ? null : batches.getLast();
     if (last != null
         && last.lastCut > purgeCut
-        && time - last.firstTime < options.config().retentionMillis() / BATCHES_PER_RETENTION) {
+        && time - last.firstTime
+            < options
+                .config()
+                .computeErasureDelayMillis(
+                    time, retentionMillis -> retentionMillis / BATCHES_PER_RETENTION)) {
       batches.set(batches.size() - 1, new Batch(last.firstTime, last.firstCut, cut));
     } else {
       batches.add(new Batch(time, cut, cut));

@@ -79,7 +79,7 @@ public final class HistoryReader {
             records.putIfAbsent(ByteBuffer.wrap(content), content);
             size.addBytes(record.length + RECORD_OVERHEAD_BYTES);
           });
-      if (row.eventTime() < state.getExpiryTime()) {
+      if (row.eventTime() < state.getMinVisibleTime()) {
         continue;
       }
       // Its send id tells which record of an attempt the examples carry.
@@ -139,7 +139,7 @@ public final class HistoryReader {
     if (row.arrivalCut() > cut) {
       return;
     }
-    long expiryTime = state.getExpiryTime();
+    long expiryTime = state.getMinVisibleTime();
     boolean expired = row.eventTime() < expiryTime;
     if (!expired) {
       visitor.accept(finder.readFirstRecord(row));

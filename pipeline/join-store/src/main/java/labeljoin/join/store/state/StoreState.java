@@ -201,6 +201,11 @@ public final class StoreState {
     return appliedExpiryTime;
   }
 
+  /** Returns the earliest event time of a prediction that a client's read shows. */
+  public long getMinVisibleTime() {
+    return Math.max(appliedExpiryTime, options.config().getHiddenTime(appliedTime));
+  }
+
   /** See {@code PartitionStore.findOverdueTime}. */
   public long findOverdueTime(long clockTime) {
     if (appliedTime == Times.NONE) {
@@ -389,7 +394,7 @@ public final class StoreState {
     if (retainedCut < cuts.getFirstCut() || cuts.getDeletionTime(retainedCut) == Times.NONE) {
       return;
     }
-    long baseCut = cuts.findFirstCutAt(appliedTime - options.getReproductionMillis());
+    long baseCut = cuts.findFirstCutAt(appliedTime - options.getReproductionMillis(appliedTime));
     long expiryTime = expiry.getTimeAfter(Math.min(retainedCut, baseCut));
     long neededFromTime = expiryTime - options.config().dedupeWindowMillis();
     blocks.expireFiles(neededFromTime, Math.min(retainedCut, baseCut));

@@ -67,7 +67,7 @@ final class RoundLedger {
   /** Returns whether the join is about to keep expired records for the newest checkpoint. */
   boolean isCheckpointOverdue(long time) {
     return getTime(checkpoints.getCommitted().newest())
-        < time - term.getConfig().retentionMillis() / 32;
+        < time - term.getConfig().computeErasureDelayMillis(time, retention -> retention / 32);
   }
 
   private long getTime(CheckpointPointer checkpoint) {
@@ -193,9 +193,11 @@ final class RoundLedger {
     // A version's base precedes it by up to 1/64 of the retention, or by a round if that is longer.
     // The trainer adds rounds to a long interval, so none is longer than 1/32.
     long graceMillis =
-        retentionMillis / 32
-            + Math.clamp(
-                config.trainingIntervalMillis(), retentionMillis / 64, retentionMillis / 32);
+        config.computeErasureDelayMillis(
+            expiryTime,
+            retention ->
+                retention / 32
+                    + Math.clamp(config.trainingIntervalMillis(), retention / 64, retention / 32));
     boolean precedesErasure =
         base.cut() < Objects.requireNonNullElse(term.get(StateKeys.ERASURE_CUT), 0L);
     boolean mayHaveExpiredRecord =

@@ -1,0 +1,17 @@
+# operator2-1: a restore revived the expired payments of an erased card
+
+- **Found by** a model that tested 0.4.1 before its release. Ten payments of a card expired after the backup, so `erase --feature` did not list them. After `restore --erasures`, look-ups and exports showed them, also for a while after `sources resume`.
+- **Cause.** Since [ops-5](ops-5-restore-expires-by-the-earlier-retention.md), a restored cluster expires nothing before the first resume, and nothing told it what its source had expired. A longer retention then kept those payments for good.
+- **Fix.** The restore's first change of the configuration has its time. Reads hide what had all of its examples in the backup and was past the retention at that time, until a longer retention covers it.
+  `erase --feature --output FILE` also appends the cluster's id and expiry time to `FILE.expiry`. `restore --erasures FILE` hides the earlier payments at once and expires them, whatever the retention.
+
+| Option, by reasoning | Verdict |
+|---|---|
+| `erase` lists the expired payments too | They leave the disks on a schedule that does not depend on `--keep` |
+| The restore repeats the selection by feature | It would discard later writes of those ids, which another cardholder may have reused since they expired |
+| The expiry time as a line of `FILE` | It could not be lost, but the contract gives that file one id a line |
+| Only the hiding | It cannot tell whether a payment expired before or after a longer retention |
+
+- **Tests.** `RestoredRetentionTest.whatTheSourceHadExpiredAtAnErasureNeverReturns`, `ExpiryTimeFileTest` and `EraseCommandTest`.
+- **Cost.** Operators keep a second file. `ConfigChange.Retention` has one more component, which only a restored cluster writes, at protocol version 6. The status of an erasure has `cluster_id` and `expiry_time`.
+- **Limit.** Without `FILE.expiry`, as after an erasure by 0.4.0, a longer retention in the restored cluster still shows those payments, and so does a backup that lacks some of their examples. The trainer's samples have them until the resume.
