@@ -51,6 +51,7 @@ By ID. The sections after this one have the earlier releases' bugs.
 - [core2-7: a congested link to the controller's node stopped the join](0.4.1/core2-7-congested-controller-stops-the-join.md)
 - [core3-1: when a partition ended, an old request got the previous policy's decision](0.4.1/core3-1-old-request-gets-previous-policy.md)
 - [core3-2: `policy set` succeeded although two of three scorers could not learn of it](0.4.1/core3-2-policy-passes-undelivered-scorers.md)
+- [core3-3: after a failover of the join, exports followed an earlier retention](0.4.1/core3-3-replaying-store-uses-an-earlier-retention.md)
 - [core4-1: a pushed version hid a missing policy](0.4.1/core4-1-pushed-version-hides-a-policy.md)
 - [core3-4, core3-5: a held label became unmatched while its payment was live](0.4.1/core3-4-label-is-unmatched-before-its-payment-is-joined.md)
 - [core3-6: after an outage of the coordinators, a late attempt replaced the record](0.4.1/core3-6-outage-makes-a-late-attempt-prompt.md)
@@ -91,6 +92,9 @@ By ID. The sections after this one have the earlier releases' bugs.
 - [ingest-7: Parquet's empty string was stored as missing](0.4.1/ingest-7-empty-string-becomes-missing.md)
 - [ingest-8: `--for-training` kept a retiring feature](0.4.1/ingest-8-export-keeps-retiring-feature.md)
 - [ingest-9: `payments import` filled its heap while the join was down](0.4.1/ingest-9-import-fills-its-heap.md)
+- [lead-1: `declare-data-lost` emptied the partitions of a joiner that was starting](0.4.1/lead-1-declaration-empties-a-starting-joiner.md)
+- [lead-2: a restored cluster's aggregates counted the payments of `--erasures`](0.4.1/lead-2-restored-aggregates-count-erased-payments.md)
+- [lead-3: a checkpoint of 0.4.0 lost the change feed's 410](0.4.1/lead-3-checkpoint-of-0.4.0-loses-the-410.md)
 - [J8: `full-disks-3` failed once, and its cluster did not stop](0.4.1/J8-remounted-volume-stays-shut-down.md)
 - [J12: `sources resume` accepted a message that was rejected after the operator's read (partly open)](0.4.1/J12-resume-accepts-an-unread-rejection.md)
 - [J13 and K24b: aliases or labels that no watermark covers (open)](0.4.1/J13-alias-watermark-misses-a-source.md)
@@ -102,7 +106,10 @@ By ID. The sections after this one have the earlier releases' bugs.
 - [leads-2: the Java client never found a cluster that had moved behind its seed address](0.4.1/leads-2-client-forgets-its-seeds.md)
 - [leads-3: the Kafka connector kept reading a topic that became compacted](0.4.1/leads-3-topic-compacted-later.md)
 - [network-1: a copy that lagged an import overrode a current one](0.4.1/network-1-lagging-copy-outvotes-newer.md)
+- [operator2-1: a restore revived the expired payments of an erased card](0.4.1/operator2-1-restore-revives-expired-payments.md)
 - [operator2-2: a scorer of 0.4.0 ignored `nodes replace --generation`, and the command reported success](0.4.1/operator2-2-earlier-release-ignores-generation.md)
+- [operator2-3, operator2-5: the merchants' fraud counts mixed the rules of two releases](0.4.1/operator2-3-merchant-counts-across-the-upgrade.md)
+- [operator2-4: a longer retention postponed the purge of an earlier erasure](0.4.1/operator2-4-longer-retention-postpones-a-purge.md)
 - [ops-1: a corrected `cold-storage enable` left payments under the first URL](0.4.1/ops-1-changed-bucket-leaves-objects.md)
 - [ops-2: a replaced coordinator never joined ZooKeeper if its DNS record was set later](0.4.1/ops-2-replaced-coordinator-keeps-old-address.md)
 - [ops-3: `declare-data-lost` ignored a lost object that no committed checkpoint names](0.4.1/ops-3-declare-data-lost-ignores-a-new-object.md)

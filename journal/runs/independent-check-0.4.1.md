@@ -51,24 +51,28 @@ These come from reading unless they say otherwise, and are not confirmed.
 - By reading: a mapping reads a date as UTC and has no time zone option, so east of UTC today's date can be ahead of the clock, and is rejected.
 - By reading: `examples export --after-cut` has no option for deletions, so a Parquet consumer never learns of an erasure.
 
-### Erasure and cold storage
+### Erasure, cold storage, commands and expiry
 
-- `DataLossHandler.isLost` empties a partition whose only holder is up but has not reported, as during a restart of its joiner role. `LossDeclaration` refuses in that case.
-- Aggregate scans ignore `ERASURE_CUT`. If the restore's job logs its tombstones more slowly than the copies' first flush, scores count erased payments.
-- A longer `retention set` postpones the purge of an earlier erasure to 3/64 of the new retention (`StoreState.expireTrainingData`); near config-2.
+A model went through these leads again.
+
+| Lead | Result |
+|---|---|
+| `declare-data-lost` empties a partition whose only holder has not reported | Shown on real processes, and [fixed](../bugs/0.4.1/lead-1-declaration-empties-a-starting-joiner.md) |
+| Aggregates count the payments of `restore --erasures` | Shown on real processes, and [fixed](../bugs/0.4.1/lead-2-restored-aggregates-count-erased-payments.md) |
+| A longer retention postpones an earlier purge | Shown on real processes, and [fixed](../bugs/0.4.1/operator2-4-longer-retention-postpones-a-purge.md) |
+| `ColdCollector` keeps its timer after a shorter retention | Shown in the simulator, and fixed with the last |
+| A checkpoint of 0.4.0 lacks `lastOverdueCut` | Shown on a store, and [fixed](../bugs/0.4.1/lead-3-checkpoint-of-0.4.0-loses-the-410.md) |
+| A rehearsed restore's cold objects are reached by no erasure | True by reading. They belong to another cluster, and docs/backup.md now says to delete them |
+| After `declare-data-lost`, an intact partition that replays earlier cuts loses the labels that came by a lost partition's aliases | True by reading, and not run. The replay needs the aliases that were declared lost, so those labels are part of the loss. docs/faults.md now says so |
+| A controller that dies between the write of a pause or pin and that of its version leaves the pin alone | Possible by reading, and not run. The command then repeats its commit on the next controller. If it has died too, the status shows the pin |
+
+These lose no data and give no wrong answer, and were not run:
+
 - After a split, every purge downloads and rewrites all inherited cold files (`ErasurePurge.mayHaveErasedRows`), and each half then stores its own copy.
-- After `declare-data-lost`, an emptied partition serves an empty outbox. An intact one that replays earlier cuts then loses labels that came by alias.
-- `ColdCollector` keeps its timer, of up to 1 hour, after a shorter retention. On a fast clock, objects can outlast the deadline.
-- Each rehearsed restore copies all cold objects under a new cluster id, which no erasure reaches. The documents do not say to delete them.
-
-### Commands and expiry
-
 - Rule 14's "one lost zone makes no value missing" has less margin, since the backlog's wait and a hedge now share 200 ms. It needs a calm machine to compare.
 - After a longer retention, kept predictions are older than `getRetainedTime`. One's explanation got 410 ("version 3 has expired") under a retention of 30 days. By reading, `labels import` and retries refuse them too, until they expire.
 - A pin of the serving model, or any rollback, gets 409 once a feature that it reads is merely *retiring*. The journal mentions only retired ones.
-- `lastOverdueCut` is absent from a checkpoint that 0.4.0 wrote, so the 410 may be lost in a mixed cluster.
 - Expiry now waits for the log's barrier. With two scorers of a group down, it may stop without `expiry_postponed`.
-- A pause or pin and its version are separate writes in one task. A controller that dies between them may leave the pin alone.
 
 ### Disks
 
@@ -97,7 +101,6 @@ These come from reading unless they say otherwise, and are not confirmed.
 - In both releases, after the correction of check4-4 the gate scales a right model to about 0.4 to 0.55 of the rate, with no warning about the level (no control).
 - With false declines and their frauds in imported history, this build's gate scaled a right model by 0.79 (check4-2 on a fast clock, two runs).
 - A fault in the first week with `--fault --since`: `support` is null, so nothing should hold the level.
-- An explored fraud that 0.4.0 counted as 1 is retracted as 20 in `merchant_fraud_rate` after the upgrade, and the reverse after a rollback.
 - Rule 15 promises the training export, but without a policy an overridden `declined` keeps weight 1.
 
 ### Imports and restores

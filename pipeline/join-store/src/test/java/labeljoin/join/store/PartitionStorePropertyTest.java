@@ -368,6 +368,7 @@ class PartitionStorePropertyTest {
           naive.listConflicts(cut));
       for (long firstCut : new long[] {retainedCut, retainedCut, 0, 0}) {
         TrainingQuery query = pickTrainingQuery(firstCut);
+        checkSnapshot(query);
         checkUnlessExpired(
             query,
             () ->
@@ -391,6 +392,22 @@ class PartitionStorePropertyTest {
                         .map(LabelEffect::toString),
                     naive.listEffects(query.afterCut(), query.cut())));
       }
+    }
+
+    /** A snapshot equals the changes since cut 0 of the predictions that are live in its cut. */
+    private void checkSnapshot(TrainingQuery round) {
+      long cut = round.afterCut();
+      var query = TrainingQuery.createSnapshot(cut, round.fromTime(), round.sampleShift());
+      long fromTime = Math.max(round.fromTime(), fixture.expiryTimes.get((int) cut));
+      checkUnlessExpired(
+          query,
+          () ->
+              assertSameItems(
+                  fixture.readAll(store -> store.readTrainingChanges(query)).stream()
+                      .map(Descriptions::describe),
+                  naive.listTrainingChanges(
+                      new TrainingQuery(0, cut, fromTime, Long.MAX_VALUE, round.sampleShift()),
+                      /* includesReweighted= */ true)));
     }
 
     private void checkExamples() {

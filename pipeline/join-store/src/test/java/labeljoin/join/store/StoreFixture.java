@@ -91,6 +91,9 @@ final class StoreFixture {
 
   private Expiry expiry = Expiry.NONE;
 
+  /** From cut 0 on, one for each cut. */
+  final List<Long> expiryTimes = new ArrayList<>(List.of(Times.NONE));
+
   /** The budget of the stores that are opened next. */
   long memoryBytes;
 
@@ -215,6 +218,7 @@ final class StoreFixture {
   CutSummary beginCut() {
     PipelineConfig current = getCurrentConfig();
     expiry = expiry.advance(current.getRetainedTime(time - expiryLag), completeTime);
+    expiryTimes.add(expiry.time());
     completeTime = Expiry.computeCompleteTime(current, frontiers);
     var summary =
         new CutSummary(

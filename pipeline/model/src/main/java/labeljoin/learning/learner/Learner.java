@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.config.Times;
@@ -274,7 +275,7 @@ public final class Learner {
       sample.applyChange(change, record.score, floors);
       double previousCount;
       if (change.previousRecord() == null) {
-        previousCount = estimateFraudCount(change.before(), record, change.sampleWeight());
+        previousCount = estimateFraudCount(change.before(), record, change);
       } else {
         previousCount = 0;
         record.decode(change.previousRecord());
@@ -283,7 +284,7 @@ public final class Learner {
             change.idHash(),
             change.eventTime(),
             0,
-            -estimateFraudCount(change.before(), record, change.sampleWeight()));
+            -estimateFraudCount(change.before(), record, change));
         record.decode(change.record());
       }
       merchants.addCounts(
@@ -291,7 +292,7 @@ public final class Learner {
           change.idHash(),
           change.eventTime(),
           paymentCount,
-          estimateFraudCount(change.after(), record, change.sampleWeight()) - previousCount);
+          estimateFraudCount(change.after(), record, change) - previousCount);
       fitOutdated = true;
     }
   }
@@ -301,14 +302,59 @@ public final class Learner {
    * those that were declined at random. An unmeasured one leaves the merchant's rate as it is.
    */
   private double estimateFraudCount(
-      @Nullable Outcome[] outcomes, PredictionRecord record, int sampleWeight) {
-    if (!OutcomeMasks.isStopped(outcomes)) {
+      @Nullable Outcome[] outcomes, PredictionRecord record, TrainingChange change) {
+    if (!merchants.isWeighted(change.eventTime())) {
+      return OutcomeMasks.getReportedLabel(outcomes);
+    } else if (!OutcomeMasks.isStopped(outcomes)) {
       return OutcomeMasks.getNewestLabel(outcomes)
           * StoppedPayments.getInversePropensity(record.decision);
     }
     return Decisions.isRandomDecline(record.decision)
         ? 0
-        : sampleWeight * merchants.getFraudRate(MerchantTable.computeKey(record));
+        : change.sampleWeight() * merchants.getFraudRate(MerchantTable.computeKey(record));
+  }
+
+  /** Counts each merchant's frauds as release 0.4.0 does, which may continue from this state. */
+  public void disableMerchantWeights() {
+    merchants.disableWeights();
+  }
+
+  /**
+   * Ends {@link #disableMerchantWeights}, with which a state of release 0.4.0 starts too. Call it
+   * before the round's changes.
+   *
+   * @return the event time from which {@link #reweighExamples} needs the examples; none if the
+   *     weights were enabled before
+   */
+  public OptionalLong enableMerchantWeights() {
+    return merchants.enableWeights(cutTime);
+  }
+
+  /** Applies rule 15 to a chunk of the examples that the earlier rounds have counted without it. */
+  public void reweighExamples(List<TrainingChange> snapshot) {
+    PredictionRecord record = new PredictionRecord(schema);
+    for (TrainingChange change : snapshot) {
+      long merchantKey = MerchantTable.computeKey(record.decode(change.record()));
+      double fraudCount = 0;
+      if (OutcomeMasks.isStopped(change.after()) && !Decisions.isRandomDecline(record.decision)) {
+        merchants.addUnmeasuredPayments(merchantKey, change.eventTime(), change.sampleWeight());
+      } else {
+        fraudCount = estimateFraudCount(change.after(), record, change);
+      }
+      merchants.addCounts(
+          merchantKey,
+          change.idHash(),
+          change.eventTime(),
+          0,
+          fraudCount - OutcomeMasks.getReportedLabel(change.after()));
+      sample.removeStoppedLabel(change);
+      fitOutdated = true;
+    }
+  }
+
+  /** Call it after the last {@link #reweighExamples}. */
+  public void finishReweighing() {
+    merchants.countUnmeasuredPayments();
   }
 
   /**

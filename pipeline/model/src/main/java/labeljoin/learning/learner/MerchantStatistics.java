@@ -1,6 +1,8 @@
 package labeljoin.learning.learner;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.Long2DoubleOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -8,6 +10,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.config.Times;
 import labeljoin.core.format.Sha256;
@@ -36,7 +39,14 @@ final class MerchantStatistics {
   /** The bits of a double's mantissa that a float lacks. */
   private static final long EXTRA_MANTISSA_MASK = (1L << (Double.PRECISION - Float.PRECISION)) - 1;
 
-  /** Releases before 0.4 have {@code hashes}, the high halves of the keys, instead of the keys. */
+  /** After this many, one fraud is below the least count that {@link MerchantCodes} encodes. */
+  private static final int VISIBLE_HALF_LIVES = 5;
+
+  /**
+   * Releases before 0.4 have {@code hashes}, the high halves of the keys, instead of the keys.
+   *
+   * @param weightedFromTime see {@link #isWeighted}; null before {@code upgrade finalize}
+   */
   record State(
       int @Nullable [] hashes,
       int @Nullable [] overlayHashes,
@@ -47,7 +57,8 @@ final class MerchantStatistics {
       long newestTime,
       long rebuildTime,
       boolean changedSinceRebuild,
-      List<RoundResult.Table> tables) {}
+      List<RoundResult.Table> tables,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long weightedFromTime) {}
 
   private final double clockSpeed;
 
@@ -57,6 +68,9 @@ final class MerchantStatistics {
    */
   private final Long2LongOpenHashMap counts;
 
+  /** Scaled like {@link #counts}. It is empty between rounds. */
+  private final Long2DoubleOpenHashMap unmeasuredVolumes = new Long2DoubleOpenHashMap(0);
+
   private final LongOpenHashSet overlayKeys;
   private long scaleTime;
   private long newestTime;
@@ -64,6 +78,7 @@ final class MerchantStatistics {
   private boolean changedSinceRebuild;
   private boolean overlayChanged;
   private List<RoundResult.Table> tables;
+  private @Nullable Long weightedFromTime;
 
   MerchantStatistics(PipelineConfig config, State state) {
     clockSpeed = config.clockSpeed();
@@ -74,6 +89,7 @@ final class MerchantStatistics {
     rebuildTime = state.rebuildTime();
     changedSinceRebuild = state.changedSinceRebuild();
     tables = state.tables();
+    weightedFromTime = state.weightedFromTime();
   }
 
   private static long[] readKeys(long @Nullable [] keys, int @Nullable [] hashes) {
@@ -95,7 +111,8 @@ final class MerchantStatistics {
         Times.NONE,
         Times.NONE,
         false,
-        List.of());
+        List.of(),
+        Long.MIN_VALUE);
   }
 
   State getState() {
@@ -110,7 +127,32 @@ final class MerchantStatistics {
         newestTime,
         rebuildTime,
         changedSinceRebuild,
-        tables);
+        tables,
+        weightedFromTime);
+  }
+
+  /**
+   * Returns whether a payment at {@code eventTime} counts by rule 15. Otherwise its fraud counts as
+   * 1, as in release 0.4.0, so that a reversal takes back what that release has added.
+   */
+  boolean isWeighted(long eventTime) {
+    return weightedFromTime != null && eventTime >= weightedFromTime;
+  }
+
+  void disableWeights() {
+    weightedFromTime = null;
+  }
+
+  /**
+   * Returns the event time from which the caller must correct the counted payments, or none if the
+   * weights were enabled before.
+   */
+  OptionalLong enableWeights(long time) {
+    if (weightedFromTime != null) {
+      return OptionalLong.empty();
+    }
+    weightedFromTime = time - (long) (VISIBLE_HALF_LIVES * HALF_LIFE_MILLIS);
+    return OptionalLong.of(weightedFromTime);
   }
 
   /**
@@ -152,6 +194,22 @@ final class MerchantStatistics {
       overlayKeys.add(merchantKey);
       overlayChanged = true;
     }
+  }
+
+  /** Notes counted payments whose frauds are estimated once the merchant's rate is corrected. */
+  void addUnmeasuredPayments(long merchantKey, long eventTime, int paymentCount) {
+    unmeasuredVolumes.addTo(merchantKey, paymentCount * computeScale(eventTime));
+  }
+
+  /** The volume limits the noted payments, since the two may come from different samples. */
+  void countUnmeasuredPayments() {
+    for (long key : sortKeys(unmeasuredVolumes.keySet())) {
+      double volume =
+          Math.min(unmeasuredVolumes.get(key) / computeScale(newestTime), computeVolume(key));
+      addCounts(key, key, newestTime, 0, volume * getFraudRate(key));
+    }
+    unmeasuredVolumes.clear();
+    unmeasuredVolumes.trim();
   }
 
   /** The first merchant that a key of an earlier release matches takes over its counts. */

@@ -53,7 +53,8 @@ class MerchantStatisticsTest {
                 0,
                 0,
                 true,
-                List.of()));
+                List.of(),
+                null));
     long firstKey = 5L << 32 | 1;
     long secondKey = 5L << 32 | 2;
     statistics.addCounts(firstKey, 1, 0, 1, 0);

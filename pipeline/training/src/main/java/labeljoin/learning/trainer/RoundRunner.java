@@ -216,20 +216,51 @@ final class RoundRunner {
 
   private CompletableFuture<?> trainOnChanges(TrainingRound round, Schema schema, int sampleShift) {
     long bufferBytes = context.getLimits().training().changeBufferBytes();
-    SortedChangeReader reader =
-        new SortedChangeReader(scope, joinReader, round, sampleShift, bufferBytes);
-    return scope.repeatWhile(
-        () ->
-            skipIfDeclaredLost(round.afterCut(), reader.readChunk(), List.<TrainingChange>of())
-                .thenCompose(
-                    chunk ->
-                        chunk.isEmpty()
-                            ? CompletableFuture.completedFuture(false)
-                            : scope.compute(
-                                () -> {
-                                  state.train(round.cut(), chunk, schema);
-                                  changeCounter.accept(chunk.size());
-                                  return true;
-                                })));
+    return scope
+        .compute(() -> state.selectMerchantWeights(round.cut()))
+        .thenCompose(
+            snapshot ->
+                snapshot.isEmpty()
+                    ? CompletableFuture.completedFuture(true)
+                    : readChunks(
+                            round,
+                            new SortedChangeReader(
+                                scope, joinReader, round, snapshot.get(), bufferBytes),
+                            state::reweighExamples)
+                        .thenCompose(
+                            _ ->
+                                scope.compute(
+                                    () -> {
+                                      state.finishReweighing();
+                                      return true;
+                                    })))
+        .thenCompose(
+            _ ->
+                readChunks(
+                    round,
+                    new SortedChangeReader(scope, joinReader, round, sampleShift, bufferBytes),
+                    chunk -> {
+                      state.train(round.cut(), chunk, schema);
+                      changeCounter.accept(chunk.size());
+                    }));
+  }
+
+  /** {@code consumer} runs on the compute loop. */
+  private CompletableFuture<Boolean> readChunks(
+      TrainingRound round, SortedChangeReader reader, Consumer<List<TrainingChange>> consumer) {
+    return scope
+        .repeatWhile(
+            () ->
+                skipIfDeclaredLost(round.afterCut(), reader.readChunk(), List.<TrainingChange>of())
+                    .thenCompose(
+                        chunk ->
+                            chunk.isEmpty()
+                                ? CompletableFuture.completedFuture(false)
+                                : scope.compute(
+                                    () -> {
+                                      consumer.accept(chunk);
+                                      return true;
+                                    })))
+        .thenApply(_ -> true);
   }
 }

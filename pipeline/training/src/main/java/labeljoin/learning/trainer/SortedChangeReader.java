@@ -67,7 +67,7 @@ final class SortedChangeReader {
   private final TaskScope scope;
   private final JoinReader joinReader;
   private final TrainingRound round;
-  private final int sampleShift;
+  private final TrainingQuery query;
   private final long bufferBytes;
 
   private final ArrayDeque<TrainingChange> sortedChanges = new ArrayDeque<>();
@@ -76,7 +76,7 @@ final class SortedChangeReader {
   private @Nullable CompletableFuture<Buffer> pendingRead;
 
   /** The range of {@code pendingRead}. */
-  private Range pendingRange = new Range(new Key(Long.MIN_VALUE, Long.MIN_VALUE), END);
+  private Range pendingRange;
 
   private boolean started;
 
@@ -86,10 +86,27 @@ final class SortedChangeReader {
       TrainingRound round,
       int sampleShift,
       long bufferBytes) {
+    this(
+        scope,
+        joinReader,
+        round,
+        new TrainingQuery(
+            round.afterCut(), round.cut().number(), Long.MIN_VALUE, Long.MAX_VALUE, sampleShift),
+        bufferBytes);
+  }
+
+  /** Reads the changes of {@code query}, whose cut is not after that of {@code round}. */
+  SortedChangeReader(
+      TaskScope scope,
+      JoinReader joinReader,
+      TrainingRound round,
+      TrainingQuery query,
+      long bufferBytes) {
     this.scope = scope;
     this.joinReader = joinReader;
     this.round = round;
-    this.sampleShift = sampleShift;
+    this.query = query;
+    pendingRange = new Range(new Key(query.fromTime(), Long.MIN_VALUE), END);
     this.bufferBytes = bufferBytes;
   }
 
@@ -117,9 +134,7 @@ final class SortedChangeReader {
     pendingRange = range;
     pendingRead =
         scope
-            .retry(
-                "read the example changes up to cut " + round.cut().number(),
-                () -> fillBuffer(range))
+            .retry("read the example changes up to cut " + query.cut(), () -> fillBuffer(range))
             .thenCompose(buffer -> scope.compute(buffer::sort));
   }
 
@@ -143,7 +158,7 @@ final class SortedChangeReader {
   private Key estimateNextEnd(Buffer buffer) {
     long startTime = pendingRange.to().eventTime();
     long previousStartTime =
-        pendingRange.from().eventTime() != Long.MIN_VALUE
+        pendingRange.from().eventTime() != query.fromTime()
             ? pendingRange.from().eventTime()
             : buffer.changes.isEmpty() ? startTime : buffer.changes.getFirst().eventTime();
     double growth = Math.min(MAX_SPAN_GROWTH, TARGET_FILL * bufferBytes / buffer.byteCount);
@@ -158,11 +173,12 @@ final class SortedChangeReader {
     Pages<TrainingChange> pages =
         joinReader.readTrainingChanges(
             new TrainingQuery(
-                round.afterCut(),
-                round.cut().number(),
+                query.afterCut(),
+                query.cut(),
                 range.from().eventTime(),
                 range.to().eventTime() + 1,
-                sampleShift));
+                query.sampleShift(),
+                query.snapshot()));
     Buffer buffer = new Buffer();
     return scope
         .repeatWhile(

@@ -3,14 +3,17 @@ package labeljoin.learning.trainer;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import labeljoin.core.cluster.ProtocolVersions;
 import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.config.Times;
 import labeljoin.core.cut.CutSummary;
 import labeljoin.core.format.Sha256;
 import labeljoin.core.join.JoinActivity;
+import labeljoin.core.join.JoinReader.TrainingQuery;
 import labeljoin.core.join.LostRange;
 import labeljoin.core.join.Outcome;
 import labeljoin.core.join.PredictionFilter;
@@ -154,6 +157,32 @@ final class TrainingState {
     return sampleShift;
   }
 
+  /**
+   * Selects the rule for the merchants' counts by the protocol version of the round's {@code cut}.
+   * Returns the snapshot that {@link #reweighExamples} needs before the round's changes, if any.
+   */
+  Optional<TrainingQuery> selectMerchantWeights(CutSummary cut) {
+    if (cut.protocolVersion() < ProtocolVersions.RELEASE_0_4_1) {
+      learner.disableMerchantWeights();
+      return Optional.empty();
+    }
+    return learner.enableMerchantWeights().stream()
+        .mapToObj(fromTime -> TrainingQuery.createSnapshot(totals.cut(), fromTime, sampleShift))
+        .findFirst();
+  }
+
+  void reweighExamples(List<TrainingChange> snapshot) {
+    learner.reweighExamples(selectTrainedChanges(snapshot));
+  }
+
+  void finishReweighing() {
+    learner.finishReweighing();
+  }
+
+  private List<TrainingChange> selectTrainedChanges(List<TrainingChange> changes) {
+    return windows.selectChanges(changes).stream().map(TrainingChange::applyDecision).toList();
+  }
+
   /** Trains on {@code chunk}. Positives are never sampled out, so counting them here is exact. */
   void train(CutSummary cut, List<TrainingChange> changes, Schema schema) {
     Set<Long> erasedIdHashes =
@@ -168,8 +197,7 @@ final class TrainingState {
       changes.stream().filter(TrainingChange::isErasure).forEach(this::countErasedExamples);
       chunk = changes.stream().filter(change -> !change.isErasure()).toList();
     }
-    List<TrainingChange> trainedChunk =
-        windows.selectChanges(chunk).stream().map(TrainingChange::applyDecision).toList();
+    List<TrainingChange> trainedChunk = selectTrainedChanges(chunk);
     gate.addChanges(cut.adaptToConfig(config), trainedChunk, schema, sampleShift);
     for (TrainingChange change : chunk) {
       firstEventTime = Math.min(firstEventTime, change.eventTime());

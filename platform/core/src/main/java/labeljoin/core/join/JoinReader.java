@@ -125,8 +125,25 @@ public interface JoinReader {
    * Selects the trainer's input: every changed prediction in the time range that has ever had a
    * fraud label, and of the others those whose id hash has {@code sampleShift} low zero bits.
    * Shifts from 4 up avoid reading most rows.
+   *
+   * @param snapshot selects every live example as of {@code cut}, as if it were new. {@code
+   *     afterCut} must then be {@code cut}. It needs {@code ProtocolVersions.RELEASE_0_4_1}
    */
-  record TrainingQuery(long afterCut, long cut, long fromTime, long toTime, int sampleShift) {}
+  record TrainingQuery(
+      long afterCut,
+      long cut,
+      long fromTime,
+      long toTime,
+      int sampleShift,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean snapshot) {
+    public TrainingQuery(long afterCut, long cut, long fromTime, long toTime, int sampleShift) {
+      this(afterCut, cut, fromTime, toTime, sampleShift, false);
+    }
+
+    public static TrainingQuery createSnapshot(long cut, long fromTime, int sampleShift) {
+      return new TrainingQuery(cut, cut, fromTime, Long.MAX_VALUE, sampleShift, true);
+    }
+  }
 
   /**
    * Selects a sample of the predictions in the time range, whatever the frontiers. It has every one

@@ -35,7 +35,7 @@ final class ChangeScanner {
     this.sampled = sampled;
     this.fromTime = fromTime;
     this.toTime = toTime;
-    revisions = state.changelog.startScan(range.afterCut, range.cut);
+    revisions = state.changelog.startScan(range.baseCut, range.cut);
     rows =
         new RowScanner(
             state, sampled ? RowScanner.Mode.SAMPLED_OR_FLAGGED_ROWS : RowScanner.Mode.ALL_ROWS);
@@ -59,7 +59,7 @@ final class ChangeScanner {
     if (!rows.startNextPass()) {
       return false;
     }
-    revisions = state.changelog.startScan(range.afterCut, range.cut);
+    revisions = state.changelog.startScan(range.baseCut, range.cut);
     return true;
   }
 

@@ -11,6 +11,10 @@ import labeljoin.join.store.state.StoreState;
 final class CutRange {
   final long afterCut;
   final long cut;
+
+  /** The store must keep what the cuts after this one need. A snapshot needs no earlier cut. */
+  final long baseCut;
+
   final int windowCount;
 
   /** These cuts cannot change an earlier prediction. */
@@ -26,15 +30,30 @@ final class CutRange {
   private final long[] endFrontiers;
 
   CutRange(StoreState state, long afterCut, long cut) {
+    this(state, afterCut, cut, /* isSnapshot= */ false);
+  }
+
+  /**
+   * Returns a range that emits every example of the predictions that are live after {@code cut}.
+   */
+  static CutRange createSnapshot(StoreState state, long cut) {
+    return new CutRange(state, 0, cut, /* isSnapshot= */ true);
+  }
+
+  private CutRange(StoreState state, long afterCut, long cut, boolean isSnapshot) {
     this.state = state;
     this.afterCut = afterCut;
     this.cut = cut;
-    checkCutIsKept(state, afterCut);
-    startFrontiers = state.cuts.getFrontiers(afterCut);
+    baseCut = isSnapshot ? cut : afterCut;
+    checkCutIsKept(state, baseCut);
     endFrontiers = state.cuts.getFrontiers(cut);
+    startFrontiers =
+        isSnapshot
+            ? Times.extendArray(new long[0], endFrontiers.length)
+            : state.cuts.getFrontiers(afterCut);
     startTimes = state.getWindows(cut).stream().mapToLong(Window::startTime).toArray();
     windowCount = startTimes.length;
-    startExpiryTime = state.expiry.getTimeAfter(afterCut);
+    startExpiryTime = state.expiry.getTimeAfter(baseCut);
     endExpiryTime = Math.max(startExpiryTime, state.expiry.getTime(cut));
   }
 
@@ -52,7 +71,7 @@ final class CutRange {
    * @param earliestPlannedTime the least event time of the rows that the caller is going to read
    */
   void checkRowsAreKept(long fromTime, long earliestPlannedTime) {
-    checkCutIsKept(state, afterCut);
+    checkCutIsKept(state, baseCut);
     long droppedTime = state.getDroppedTime();
     long earliestTime = earliestPlannedTime;
     for (int window = 0; window < windowCount; window++) {
@@ -61,11 +80,11 @@ final class CutRange {
             Math.min(earliestTime, Math.max(startFrontiers[window], startTimes[window]) + 1);
       }
     }
-    if (afterCut < state.blocks.getDroppedCut()
+    if (baseCut < state.blocks.getDroppedCut()
         || Math.max(earliestTime, Math.max(fromTime, startExpiryTime)) <= droppedTime) {
       throw new ServiceException(
           ErrorCode.EXPIRED,
-          "predictions that the cuts after " + afterCut + " changed have expired");
+          "predictions that the cuts after " + baseCut + " changed have expired");
     }
   }
 

@@ -26,8 +26,11 @@ public final class TrainingCursor implements Cursor<TrainingChange> {
   public TrainingCursor(StoreState state, MiniblockExtents miniblocks, TrainingQuery query) {
     this.state = state;
     this.query = query;
-    erasedRows = state.erasures.isEmpty() ? null : state.erasures.readRows();
-    range = new CutRange(state, query.afterCut(), query.cut());
+    erasedRows = state.erasures.isEmpty() || query.snapshot() ? null : state.erasures.readRows();
+    range =
+        query.snapshot()
+            ? CutRange.createSnapshot(state, query.cut())
+            : new CutRange(state, query.afterCut(), query.cut());
     boolean sampled = query.sampleShift() >= BlockInfo.SAMPLE_SHIFT;
     long fromTime = Math.max(query.fromTime(), range.startExpiryTime);
     scanner = new ChangeScanner(state, range, sampled, fromTime, query.toTime(), miniblocks);

@@ -36,6 +36,13 @@ public final class OutcomeMasks {
         getFraudMask(outcomes) & Integer.highestOneBit(getEmittedMask(outcomes)));
   }
 
+  /** Like {@link #getNewestLabel}, with the label of a stopped payment too. */
+  public static int getReportedLabel(@Nullable Outcome[] outcomes) {
+    return Integer.bitCount(
+        computeMask(outcomes, outcome -> outcome.label() == 1)
+            & Integer.highestOneBit(getEmittedMask(outcomes)));
+  }
+
   private static int computeMask(@Nullable Outcome[] outcomes, Predicate<Outcome> condition) {
     int mask = 0;
     for (int windowIndex = 0; windowIndex < outcomes.length; windowIndex++) {

@@ -138,6 +138,14 @@ public final class TrainingSample {
     return frontiers;
   }
 
+  /** Release 0.4.0 stored the label that had overridden a {@code declined}. */
+  public void removeStoppedLabel(TrainingChange change) {
+    SampledRow row = rows.findRow(change.eventTime(), change.idHash());
+    if (row != null && !row.isDeclined() && OutcomeMasks.isStopped(change.after())) {
+      rows.putRow(row.withoutLabel());
+    }
+  }
+
   /** Replaces the prediction's row. */
   public void applyChange(TrainingChange change, float servedScore, ValueWatch.Floors floors) {
     newestTime = Math.max(newestTime, change.eventTime());
