@@ -97,7 +97,12 @@ final class CopyShard {
         () ->
             Math.min(
                 MAX_SWEEP_PERIOD_MILLIS,
-                copyContext.state().getConfig(context).retentionMillis() / SWEEPS_PER_RETENTION);
+                copyContext
+                    .state()
+                    .getConfig(context)
+                    .computeErasureDelayMillis(
+                        context.getClusterClock().getEventTime(),
+                        retentionMillis -> retentionMillis / SWEEPS_PER_RETENTION));
     maintenance =
         new IndexMaintenance(
             index,
