@@ -21,6 +21,9 @@ Both a and b are then suspect, and the status asks for `declare-data-lost`.
 | And send the position with the first acknowledgement | It failed 2 of 3: a peer counted as away only after two timeouts |
 | **And count a peer as away after one failed call** | It passed 3 of 3 |
 
+A review of that fix found a gap. An emptied replica starts with the initial groups, and gave no position to a scorer that had been added since. It now answers any node from the file.
+`DiskLossTest.anEmptiedDiskExposesTheSnapshotOfAPeerThatItHasForgotten` lost acknowledged calls before.
+
 ## What remains
 
 The evidence is gone if b loses its identity directory too. It is not yet written if b fails within half a second of the first call after the snapshot, or within a second or two of a silent failure of c.

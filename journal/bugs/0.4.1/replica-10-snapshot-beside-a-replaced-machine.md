@@ -27,4 +27,6 @@ answer is to refuse, since it takes the failure of every coordinator. Here Z is 
 - The snapshot has all that this machine remembers of n1's log. Otherwise n1 is exposed as soon as it has indexed its files, and stops acknowledging.
 - Neither reaches a node that knows of the replacement.
 
+With separate roles, it takes two such machines: a member that has missed its group's seal, and a replaced coordinator. Since check2-1 was narrowed, that coordinator may also be of the snapshot's own zone.
+
 `LostSealScenarioTest.aSnapshotFormsNoQuorumWithAReplacedMachine` shows the acknowledgement, and is expected to fail.

@@ -226,6 +226,35 @@ class DiskLossTest {
     assertWaitsForDeclaration(cluster);
   }
 
+  /** The emptied b1 starts with the initial groups, in which a2 is no peer. */
+  @Test
+  void anEmptiedDiskExposesTheSnapshotOfAPeerThatItHasForgotten() {
+    LogCluster cluster = LogCluster.startHealthy(9, "a1", "b1", "c1");
+    cluster.addScorer("a2");
+    cluster.drainingIds.add("a1");
+    cluster.runLoad(15_000, 100, "b1");
+    cluster.waitUntilHealthy();
+    cluster.getMachine("a1").kill();
+    cluster.stopController();
+    cluster.getMachine("c1").kill();
+    cluster.simulator.runForMillis(2000);
+    SimulatedMachine.Snapshot snapshot = cluster.getMachine("a2").takeSnapshot();
+    assertThat(cluster.runLoad(2000, 25, "a2")).allMatch(History.Call::isAcknowledged);
+    cluster.getMachine("a2").restoreSnapshot(snapshot);
+    cluster.getMachine("b1").losePower();
+    cluster.getDisk("b1").wipe("");
+    cluster.uninformedIds.add("b1");
+
+    for (String nodeId : List.of("a2", "b1", "c1", "a1")) {
+      cluster.startScorer(nodeId);
+      cluster.simulator.runForMillis(1000);
+    }
+    cluster.uninformedIds.clear();
+    cluster.startController();
+
+    assertWaitsForDeclaration(cluster);
+  }
+
   /** Only c1 can expose a1's snapshot, and b1 must not be refilled before it has. */
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4})

@@ -246,7 +246,8 @@ final class PeerExchange {
         listener.acceptsAppends(DiskBudget.Use.LABELS),
         listener.acceptsAppends(DiskBudget.Use.WATERMARKS),
         storage.scrubber().isRecovered(),
-        peerPositions.get(senderId),
+        // An emptied replica may not have learned yet that the sender is a peer.
+        peer == null ? peerPositionFile.findPosition(senderId) : peerPositions.get(senderId),
         groups.version() > request.groupsVersion() ? groups : null,
         recovery.listTrustedGroupIds().stream().filter(this::isDiskChecked).toList(),
         storage.catalog().listInventory(request.groupIds()::contains));
