@@ -158,7 +158,12 @@ class BackupRestoreTest {
     cluster.wipe("n3");
     IdentityDirectory identity = cluster.getDirectory().getIdentityDirectory("n3");
     for (String name :
-        List.of("metadata-position", "log-position", "highest-version", "first-start-honored")) {
+        List.of(
+            "metadata-position",
+            "log-position",
+            "log-peer-positions",
+            "highest-version",
+            "first-start-honored")) {
       Files.deleteIfExists(identity.path().resolve(name));
     }
     identity.createFirstStartMarker();
