@@ -57,6 +57,7 @@ By ID. The sections after this one have the earlier releases' bugs.
 - [core3-6: after an outage of the coordinators, a late attempt replaced the record](0.4.1/core3-6-outage-makes-a-late-attempt-prompt.md)
 - [core4-2: a policy that no scorer had heard of took effect in the past](0.4.1/core4-2-unannounced-policy-applies-to-the-past.md)
 - [core4-3: separated scorers did not count an added one](0.4.1/core4-3-stale-membership-proves-a-schedule.md)
+- [check7-1, check7-2: a reply confirmed what its sender refused](0.4.1/check7-1-peers-confirm-what-they-lack.md)
 - [D4: a change feed's retry got an empty 200 for examples that had expired](0.4.1/D4-change-feed-skips-expired-examples.md)
 - [D6: a manual watermark passed a rejected Kafka message](0.4.1/D6-manual-watermark-passes-a-hold.md)
 - [D9: a merchant stayed blocked for weeks after its attack had ended (partly open)](0.4.1/D9-ended-attack-stays-blocked.md)

@@ -270,6 +270,88 @@ class StalePolicyTest {
     assertThat(accepted).isCompleted().isNotCompletedExceptionally();
   }
 
+  /** Every scorer answers its poll, and none has the policy. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aScorerThatMissedTheNoticeTakesItFromItsPeers(int scorerIndex) {
+    Scenario scenario = new Scenario(scorerIndex, 9);
+    Simulator simulator = scenario.simulator;
+    List<String> scorerIds = scenario.cluster.getScorerIds();
+    String missingId = scorerIds.get(scorerIndex);
+    simulator
+        .getNetwork()
+        .setFilter(
+            (_, receiverId, endpoint, _) ->
+                endpoint.equals(DeliveryPoll.NOTIFY_SCHEMA_CHANGE) && receiverId.equals(missingId));
+    var _ = setPolicy(scenario, missingId);
+    simulator.waitUntil(
+        "the policy's last commit before its announcement",
+        () ->
+            simulator.getMetadata().getEntries().containsKey("control.schema")
+                && !simulator.getMetadata().getEntries().containsKey("control.schema-unannounced"),
+        Scenario.TIMEOUT_MILLIS);
+    scenario.partitionNodes(scorerIds);
+    simulator.runForMillis(5000);
+    PredictionRecord payment = createPayment(simulator);
+    simulator.runForMillis(HORIZON_MILLIS + 10);
+
+    assertRefusedOrFinal(scenario, missingId, payment);
+  }
+
+  /** Zone c's scorer counts two whole zones in its membership, of which one has grown. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void aPeerWithAnotherMembershipConfirmsNothing(long seed) {
+    Scenario scenario = new Scenario(seed, 9);
+    Simulator simulator = scenario.simulator;
+    List<String> groupIds = listFirstGroup(scenario);
+    String peerId = groupIds.get(1);
+    String staleId = groupIds.get(2);
+    simulator.getMachine(staleId).setPaused(true);
+    simulator.runForMillis(3000);
+    NodeSpec added =
+        new NodeSpec(
+            "added",
+            simulator.getMachine(peerId).getSpec().zone(),
+            List.of(Role.SCORER),
+            "127.0.0.1",
+            9000);
+    scenario.cluster.start(simulator.addMachine(added).getId());
+    simulator.runForMillis(5000);
+    scenario.partitionNodes(List.of(peerId, staleId));
+    simulator.runForMillis(3000);
+    CompletableFuture<?> change = setPolicy(scenario, added.id());
+    simulator.runForMillis(5000);
+    assertThat(change).isCompleted().isNotCompletedExceptionally();
+    PredictionRecord payment = createPayment(simulator);
+    simulator.runForMillis(HORIZON_MILLIS + 10);
+    simulator
+        .getNetwork()
+        .setFilter(
+            (senderId, _, endpoint, _) ->
+                senderId.equals(staleId) && endpoint.equals(AgentProtocol.FETCH_STATE_ENTRIES));
+    simulator.getMachine(staleId).setPaused(false);
+    simulator.runForMillis(2000);
+
+    assertRefusedOrFinal(scenario, staleId, payment);
+  }
+
+  private static void assertRefusedOrFinal(
+      Scenario scenario, String scorerId, PredictionRecord payment) {
+    CompletableFuture<ScoreResult> reply =
+        scenario.cluster.call(scorerId, 5000, scorer -> scorer.batchScorer().score(payment));
+    scenario.simulator.runForMillis(5000);
+    scenario.simulator.getNetwork().heal();
+    scenario.simulator.getNetwork().setFilter((_, _, _, _) -> false);
+    scenario.simulator.runForMillis(10_000);
+    ScoreResult expected =
+        scenario.cluster.callUntilAvailable(scorer -> scorer.batchScorer().score(payment));
+    assertThat(expected.decision()).as("the policy applies").isNotNaN();
+    if (!reply.isCompletedExceptionally()) {
+      assertThat(reply).isCompletedWithValue(expected);
+    }
+  }
+
   /** A scorer of release 0.4.0 does not serve the notice. */
   @Test
   void aChangeNeedsNoNoticeUntilTheUpgradeIsFinalized() {

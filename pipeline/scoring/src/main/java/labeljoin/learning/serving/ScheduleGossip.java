@@ -1,18 +1,22 @@
 package labeljoin.learning.serving;
 
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.ClusterState;
 import labeljoin.core.cluster.DeliveryPoll;
 import labeljoin.core.cluster.DeliveryPoll.SchemaNotice;
 import labeljoin.core.cluster.Membership.Member;
+import labeljoin.core.cluster.ProtocolVersions;
 import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.config.NodeSpec;
 import labeljoin.core.config.RestorePoint;
@@ -133,7 +137,7 @@ final class ScheduleGossip {
             DeliveryPoll.NOTIFY_SCHEMA_CHANGE,
             loop,
             (_, notice) -> {
-              saveNotices(Stream.concat(schemaNotices.stream(), Stream.of(notice)).toList());
+              addNotices(List.of(notice));
               return CompletableFuture.completedFuture(Endpoint.Empty.INSTANCE);
             });
     state.subscribe(StateKeys.NEWEST_CUT, loop, this::recordCut);
@@ -193,11 +197,12 @@ final class ScheduleGossip {
   /**
    * Returns a schedule that has every version that any scorer has. Scorers of two zones have each
    * such version or know that it is committed. So this polls every scorer, and fails with {@code
-   * UNAVAILABLE} if one is silent, and two zones have one that is silent or may lack a version.
+   * UNAVAILABLE} if one is silent, and two zones have one that is silent or may lack a version. One
+   * with another membership counts as silent, since it may know of further scorers.
    */
   CompletableFuture<ModelSchedule> collectSchedule() {
-    List<NodeSpec> scorers =
-        state.getMembership().getMembers(Role.SCORER).stream().map(Member::spec).toList();
+    List<NodeSpec> scorers = listScorers();
+    int scorersHash = hashScorers(scorers);
     List<NodeSpec> uncertain = new ArrayList<>(scorers);
     Set<String> silentIds = new TreeSet<>(scorers.stream().map(NodeSpec::id).toList());
     CompletableFuture<ModelSchedule> result = new CompletableFuture<>();
@@ -210,6 +215,11 @@ final class ScheduleGossip {
                   reply -> {
                     Optional.ofNullable(reply.schedule()).ifPresent(this::merge);
                     sharedChangeCount = Math.max(sharedChangeCount, reply.timedChangeCount());
+                    Optional.ofNullable(reply.notices()).ifPresent(this::addNotices);
+                    if (reply.scorersHash() != null && reply.scorersHash() != scorersHash) {
+                      state.syncWithPeers();
+                      return;
+                    }
                     silentIds.remove(scorer.id());
                     uncertain.removeIf(other -> other.equals(scorer) && reply.recovered());
                     if (silentIds.isEmpty()
@@ -219,16 +229,31 @@ final class ScheduleGossip {
                   },
                   loop));
     }
-    loop.onComplete(
-        CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new)),
-        _ -> {},
+    Consumer<Object> failUnlessDone =
         _ ->
             result.completeExceptionally(
                 ServiceException.unavailable(
                     "this scorer may lack model versions until a controller or the scorers "
                         + silentIds
-                        + " answer; retry on any scorer")));
+                        + " answer; retry on any scorer"));
+    loop.onComplete(
+        CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new)),
+        failUnlessDone::accept,
+        failUnlessDone::accept);
     return result;
+  }
+
+  private List<NodeSpec> listScorers() {
+    return state.getMembership().getMembers(Role.SCORER).stream().map(Member::spec).toList();
+  }
+
+  private static int hashScorers(List<NodeSpec> scorers) {
+    CRC32C checksum = new CRC32C();
+    scorers.stream()
+        .map(node -> node.id() + "/" + node.generation() + ",")
+        .sorted()
+        .forEach(text -> checksum.update(text.getBytes(StandardCharsets.UTF_8)));
+    return (int) checksum.getValue();
   }
 
   /**
@@ -250,7 +275,14 @@ final class ScheduleGossip {
               }
               return confirmation;
             })
-        .thenCompose(pending -> pending);
+        .thenCompose(pending -> pending)
+        .thenRun(
+            () -> {
+              // The peers' replies may have brought a notice.
+              if (eventTime > getMissingChangeTime()) {
+                throw createMissingChangeFailure();
+              }
+            });
   }
 
   private CompletableFuture<?> confirmPresentTime() {
@@ -282,11 +314,19 @@ final class ScheduleGossip {
   private long getMissingChangeTime() {
     long time = Long.MAX_VALUE;
     for (SchemaNotice notice : schemaNotices) {
-      if (state.getSchema().countTimedChanges() < notice.timedChangeCount()) {
+      if (isMissing(notice)) {
         time = Math.min(time, notice.time());
       }
     }
     return time;
+  }
+
+  private boolean isMissing(SchemaNotice notice) {
+    return state.getSchema().countTimedChanges() < notice.timedChangeCount();
+  }
+
+  private void addNotices(List<SchemaNotice> notices) {
+    saveNotices(Stream.concat(schemaNotices.stream(), notices.stream()).distinct().toList());
   }
 
   private void saveNotices(List<SchemaNotice> notices) {
@@ -417,7 +457,11 @@ final class ScheduleGossip {
             && !schedule.supersedes(poll.newestVersion(), poll.effectiveFrom() - 1),
         isScheduleRecovered()
             && context.getClusterClock().getLatestPossibleTime()
-                <= Math.min(getMissingVersionTime(), getMissingChangeTime()));
+                <= Math.min(getMissingVersionTime(), getMissingChangeTime()),
+        schemaNotices.stream().filter(this::isMissing).toList(),
+        state.getProtocolVersion() < ProtocolVersions.RELEASE_0_4_1
+            ? null
+            : hashScorers(listScorers()));
   }
 
   private final class PollRound {

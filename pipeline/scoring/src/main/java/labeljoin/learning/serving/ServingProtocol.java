@@ -1,6 +1,8 @@
 package labeljoin.learning.serving;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
+import labeljoin.core.cluster.DeliveryPoll.SchemaNotice;
 import labeljoin.core.cluster.StateKey;
 import labeljoin.core.config.Role;
 import labeljoin.core.runtime.Endpoint;
@@ -48,6 +50,8 @@ public final class ServingProtocol {
    * @param outdated whether the peer lacks the caller's newest version
    * @param recovered whether the peer has, since its start, got any versions that its disk had
    *     lost, and lacks none that it knows to be committed and due
+   * @param notices of the changes that the peer's schema lacks; from protocol version 6
+   * @param scorersHash of the scorers in the peer's membership; from protocol version 6
    */
   public record PollReply(
       boolean fresh,
@@ -55,7 +59,9 @@ public final class ServingProtocol {
       int timedChangeCount,
       boolean stored,
       boolean outdated,
-      boolean recovered) {}
+      boolean recovered,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable List<SchemaNotice> notices,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer scorersHash) {}
 
   /**
    * Asks a scorer for a model file, which it then offers for transfer.
