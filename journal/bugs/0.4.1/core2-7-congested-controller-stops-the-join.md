@@ -16,16 +16,16 @@
 
 ## Real processes
 
-Three nodes shared two cores of a busy machine, with about 300 scores a second. `tc` limited one node's packets above 400 to 1,400 bytes to 30 kB/s in each direction, for 45 or 60 s. No score failed.
+Three nodes shared two cores of a busy machine, with about 300 scores a second. `tc` limited one node's packets above 400 to 1,400 bytes to 30 kB/s in each direction, for 40 to 60 s. No score failed.
 
 | The congested node | Longest time without a flush, on 0.4.0 | With the fix |
 |---|---|---|
 | ZooKeeper's leader | 38 s | 12 and 14 s |
-| That leader and the controller | 34, 44 and 60 s | 22 s |
-| The controller, in runs that did not record the leader or had another | Not measured | 5 and 8 s |
+| That leader and the controller | 34, 44 and 60 s | 7, 17 and 22 s |
+| The controller alone | Not measured | 5, 5 and 6 s |
 | Neither | Not measured | 3 s |
 
-Release 0.4.0 had at most 21 flushes in a run, and the fix at least 90. The first run of 60 s on 0.4.0 did not record the leader either; ZooKeeper's log names it.
+Release 0.4.0 had at most 21 flushes in a run, and the fix at least 74. The verdict needs a call over the congested link, so it can come late, and it lapsed for moments in some runs, which stalled no flush.
 
 ## Tests and cost
 
