@@ -622,7 +622,9 @@ paths:
     get:
       operationId: getErasure
       summary: Shows a job, until 10 minutes after it has ended. Scope admin.
-      parameters: [{name: job_id, in: path, required: true, schema: {type: integer}, example: 1}]
+      parameters:
+        - {name: job_id, in: path, required: true, schema: {type: integer}, example: 1}
+        - {name: acknowledge, in: query, description: "The matched ids are saved. Otherwise later jobs for that value list them again, for up to the retention.", schema: {type: boolean}, example: true}
       responses: {"200": {$ref: "#/components/responses/ErasureJob"}, default: {$ref: "#/components/responses/Error"}}
   /v1/admin/sources/{name}/resize:
     post:

@@ -177,6 +177,7 @@ By ID. The sections after this one have the earlier releases' bugs.
 - [tests-2: a longer retention returned predictions that had left the reads](0.4.1/tests-2-longer-retention-returns-hidden-predictions.md)
 - [tests-3: five simulator tests passed only with their seeds' timing](0.4.1/tests-3-simulator-tests-depend-on-timing.md)
 - [tests-4: two planted bugs in the aggregates' quorum failed no seed](0.4.1/tests-4-planted-quorum-bugs-fail-no-seed.md)
+- [tools-2: a repeated `erase --feature` left `--output` empty](0.4.1/tools-2-repeated-erase-lists-no-ids.md)
 - [v7-1: a rare feature disables the decline rate](0.4.1/v7-1-rare-feature-disables-the-decline-rate.md)
 - [v7-2: a round in progress replaces a rollback](0.4.1/v7-2-round-replaces-a-rollback.md)
 - [v7-3: a second rollback of a pinned imported model published nothing](0.4.1/v7-3-second-rollback-does-nothing.md)

@@ -188,6 +188,34 @@ class ErasureTest {
     assertThat(isInBucket(MARKER)).isFalse();
   }
 
+  @Test
+  void aRepeatedErasureListsThePurgedIdsUntilACommandHasSavedThem() {
+    fixture =
+        new TrainingFixture(
+            3,
+            3,
+            CONFIG_YAML
+                .replace("speed: " + SPEED, "speed: 600")
+                .replace("retention: 16d", "retention: 14d"));
+    fixture.traffic.stopPayments();
+    fixture.traffic.stopFeeds();
+    score("erased-id", fixture.simulator.getEventTime(), MARKER, 0);
+    waitForJob(startErasure());
+    fixture.getNodeIds(Role.COORDINATOR).forEach(fixture.cluster::start);
+    fixture.simulator.runForMillis(620_000);
+    Preconditions.checkState(
+        fixture.listFilesContaining(MARKER).isEmpty(), "the card is not purged");
+
+    ErasureProtocol.Status repeated = waitForJob(startErasure());
+    assertThat(repeated.result().matchedIds()).containsExactly("erased-id");
+
+    callController(ErasureProtocol.GET_STATUS, new ErasureProtocol.JobId(repeated.jobId(), true));
+    assertThat(waitForJob(startErasure()).result().matchedIds()).isEmpty();
+    fixture.simulator.runForMillis(610_000);
+    assertThat(fixture.simulator.getMetadata().getEntries().keySet())
+        .noneMatch(key -> key.startsWith("erasure.job."));
+  }
+
   enum NodeState {
     BUSY,
     IDLE,

@@ -164,11 +164,25 @@ public final class EraseCommand extends OperatorCommand {
             status.path("cluster_id").asText(),
             Instant.parse(status.get("expiry_time").asText()).toEpochMilli());
       }
+      acknowledgeJob(client, status.path("job_id").asLong());
       if (!status.hasNonNull("next_after_request_id")) {
         output.println("Erased " + formatCount(erasedCount) + ".");
         return;
       }
       body.put("after_request_id", status.get("next_after_request_id").asText());
+    }
+  }
+
+  /** Until then, the cluster keeps the job's ids for a repetition of the command. */
+  private static void acknowledgeJob(OperatorClient client, long jobId) {
+    try {
+      client.getJson(PATH + "/" + jobId + "?acknowledge=true");
+    } catch (ClusterException failure) {
+      System.err.println(
+          "The cluster keeps the ids of job "
+              + jobId
+              + " for the retention: "
+              + failure.getMessage());
     }
   }
 

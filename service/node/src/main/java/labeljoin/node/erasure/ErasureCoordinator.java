@@ -1,9 +1,11 @@
 package labeljoin.node.erasure;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +28,7 @@ import labeljoin.core.cluster.TimedCommand;
 import labeljoin.core.config.Role;
 import labeljoin.core.cut.Cuts;
 import labeljoin.core.format.Envelope;
+import labeljoin.core.join.FeatureMatch;
 import labeljoin.core.join.JoinProgress;
 import labeljoin.core.join.JoinReader;
 import labeljoin.core.record.IdHasher;
@@ -36,6 +39,7 @@ import labeljoin.join.query.QueryProtocol;
 import labeljoin.node.erasure.ErasureProtocol.Result;
 import labeljoin.node.erasure.ErasureProtocol.Selection;
 import labeljoin.node.erasure.ErasureProtocol.State;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the erasure jobs, one at a time. A job finds the ids of its feature, logs a tombstone for
@@ -67,6 +71,12 @@ public final class ErasureCoordinator {
   /** How long the command may take to read the result. */
   private static final long ENDED_JOB_MILLIS = 600_000;
 
+  /** An ended job whose ids no command has saved is kept while it is one of this many newest. */
+  private static final int MAX_UNACKNOWLEDGED_JOB_COUNT = 1024;
+
+  /** The value that a job has selected by, and the event time at which it has started. */
+  private record Origin(FeatureMatch match, long time) {}
+
   private record Progress(long lastJobId, long erasureCut) {}
 
   /** Those of {@link RecentErasures}, oldest first. */
@@ -77,10 +87,26 @@ public final class ErasureCoordinator {
    *
    * @param selection has neither a query nor ids once {@code result} has the matched ids
    * @param refusal empty unless the job was refused
+   * @param origin set until a command has saved the matched ids, from protocol version 6 on. Once
+   *     the join has purged their records, only this job can give them to a repeated command
    */
-  private record Job(long id, Selection selection, State state, Result result, String refusal) {
-    static Job create(long id, Selection selection) {
-      return new Job(id, selection, State.RUNNING, Result.EMPTY, "");
+  private record Job(
+      long id,
+      Selection selection,
+      State state,
+      Result result,
+      String refusal,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Origin origin) {
+    static Job create(long id, Selection selection, @Nullable Origin origin) {
+      return new Job(id, selection, State.RUNNING, Result.EMPTY, "", origin);
+    }
+
+    boolean hasUnsavedIds(FeatureMatch match) {
+      return origin != null && origin.match.equals(match) && !result.matchedIds().isEmpty();
+    }
+
+    Job withoutOrigin() {
+      return new Job(id, selection, state, result, refusal, null);
     }
 
     List<String> getRequestIds() {
@@ -88,7 +114,7 @@ public final class ErasureCoordinator {
     }
 
     Job withResult(State newState, Result newResult, String newRefusal) {
-      return new Job(id, new Selection(null, List.of()), newState, newResult, newRefusal);
+      return new Job(id, new Selection(null, List.of()), newState, newResult, newRefusal, origin);
     }
   }
 
@@ -128,7 +154,7 @@ public final class ErasureCoordinator {
       allIds.addAll(JOB_ENVELOPE.decode(earlier, Job.class).getRequestIds());
     }
     metadata.putAll(
-        encodeJob(Job.create(RESTORE_JOB_ID, new Selection(null, List.copyOf(allIds)))));
+        encodeJob(Job.create(RESTORE_JOB_ID, new Selection(null, List.copyOf(allIds)), null)));
   }
 
   private void resumeJobs(Map<String, byte[]> values) {
@@ -153,7 +179,14 @@ public final class ErasureCoordinator {
     // A former controller would not know a later job.
     term.serve(
         ErasureProtocol.GET_STATUS,
-        (_, request) -> term.confirmLeadership().thenApply(_ -> getStatus(request.jobId())));
+        (_, request) ->
+            term.confirmLeadership()
+                .thenCompose(
+                    _ ->
+                        request.acknowledged()
+                            ? acknowledgeJob(request.jobId())
+                            : CompletableFuture.allOf())
+                .thenApply(_ -> getStatus(request.jobId())));
     term.serve(
         QueryProtocol.READ_ERASURE_CUT,
         (_, _) -> term.confirmLeadership().thenApply(_ -> getMinExportCut()));
@@ -175,13 +208,55 @@ public final class ErasureCoordinator {
 
   private CompletableFuture<ErasureProtocol.Status> addJob(Selection selection) {
     progress = new Progress(progress.lastJobId + 1, progress.erasureCut);
-    Job job = Job.create(progress.lastJobId, selection);
+    ErasureProtocol.FeatureQuery query = selection.query();
+    Origin origin =
+        query == null || term.getProtocolVersion() < ProtocolVersions.RELEASE_0_4_1
+            ? null
+            : new Origin(query.match(), term.getEventTime());
+    Job job = Job.create(progress.lastJobId, selection, origin);
     return commitJob(job)
         .thenApply(
             _ -> {
               enqueueStage(job);
               return getStatus(job.id);
             });
+  }
+
+  /** Lets the job end, and the earlier ones whose ids it has repeated. */
+  private CompletableFuture<Void> acknowledgeJob(long jobId) {
+    Job saved = jobs.get(jobId);
+    if (saved == null || saved.state != State.DONE || saved.origin == null) {
+      return CompletableFuture.allOf();
+    }
+    FeatureMatch match = saved.origin.match;
+    Set<String> savedIds = new HashSet<>(saved.result.matchedIds());
+    List<Job> released =
+        jobs.values().stream()
+            .filter(job -> job.state == State.DONE && job.hasUnsavedIds(match))
+            .filter(job -> savedIds.containsAll(job.result.matchedIds()))
+            .toList();
+    return CompletableFuture.allOf(
+        released.stream()
+            .map(job -> commitJob(job.withoutOrigin()))
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** Adds the ids of the interrupted commands for the same value to the first page of matches. */
+  private Result addUnsavedIds(ErasureProtocol.FeatureQuery query, IdSelector.Outcome outcome) {
+    Result result = outcome.result();
+    String afterRequestId = query.afterRequestId();
+    if (!outcome.refusal().isEmpty() || (afterRequestId != null && !afterRequestId.isEmpty())) {
+      return result;
+    }
+    Set<String> matchedIds = new LinkedHashSet<>(result.matchedIds());
+    jobs.values().stream()
+        .filter(job -> job.hasUnsavedIds(query.match()))
+        .forEach(job -> matchedIds.addAll(job.result.matchedIds()));
+    return new Result(
+        List.copyOf(matchedIds),
+        result.reusedIds(),
+        result.unmatchedIds(),
+        result.nextAfterRequestId());
   }
 
   private ErasureProtocol.Status getStatus(long jobId) {
@@ -239,7 +314,7 @@ public final class ErasureCoordinator {
                     finishStage(
                         job.withResult(
                             outcome.refusal().isEmpty() ? State.RUNNING : State.REFUSED,
-                            outcome.result(),
+                            addUnsavedIds(query, outcome),
                             outcome.refusal()))));
   }
 
@@ -344,13 +419,23 @@ public final class ErasureCoordinator {
   private void acceptJob(Job job) {
     jobs.put(job.id, job);
     if (job.state != State.RUNNING) {
-      loop.scheduleMillis(
-          ENDED_JOB_MILLIS,
-          () ->
-              loop.onComplete(
-                  term.write(Map.of(), Set.of(JOB_KEY_PREFIX + job.id)),
-                  _ -> jobs.remove(job.id),
-                  _ -> {}));
+      loop.scheduleMillis(ENDED_JOB_MILLIS, () -> deleteJobUnlessNeeded(job.id));
+    }
+  }
+
+  /** No backup from before the job can be restored once the retention has passed. */
+  private void deleteJobUnlessNeeded(long jobId) {
+    Job job = jobs.get(jobId);
+    if (job != null
+        && job.origin != null
+        && !job.result.matchedIds().isEmpty()
+        && job.origin.time >= term.getEventTime() - term.getConfig().retentionMillis()
+        && jobs.tailMap(jobId, true).values().stream().filter(later -> later.origin != null).count()
+            <= MAX_UNACKNOWLEDGED_JOB_COUNT) {
+      loop.scheduleMillis(ENDED_JOB_MILLIS, () -> deleteJobUnlessNeeded(jobId));
+    } else if (job != null) {
+      loop.onComplete(
+          term.write(Map.of(), Set.of(JOB_KEY_PREFIX + jobId)), _ -> jobs.remove(jobId), _ -> {});
     }
   }
 

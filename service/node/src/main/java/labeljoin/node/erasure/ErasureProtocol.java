@@ -1,5 +1,6 @@
 package labeljoin.node.erasure;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import labeljoin.core.aggregate.Aggregates;
 import labeljoin.core.format.ByteWriter;
@@ -67,7 +68,13 @@ public final class ErasureProtocol {
     KEEP
   }
 
-  public record JobId(long jobId) {}
+  /** With {@code acknowledged}, the caller has saved the matched ids of the job, which is done. */
+  public record JobId(
+      long jobId, @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean acknowledged) {
+    public JobId(long jobId) {
+      this(jobId, false);
+    }
+  }
 
   record RequestIds(List<String> requestIds) {}
 

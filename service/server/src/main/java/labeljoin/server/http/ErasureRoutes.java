@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import labeljoin.control.AdminClient;
 import labeljoin.core.ServiceException;
 import labeljoin.core.cluster.ClusterState;
+import labeljoin.core.cluster.ProtocolVersions;
 import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.config.Times;
 import labeljoin.core.cut.CutSummary;
@@ -59,7 +60,10 @@ final class ErasureRoutes {
                 awaitStatus(
                     state.callController(
                         ErasureProtocol.GET_STATUS,
-                        new ErasureProtocol.JobId(request.getPathNumber("job_id")),
+                        new ErasureProtocol.JobId(
+                            request.getPathNumber("job_id"),
+                            request.getFlag("acknowledge")
+                                && state.getProtocolVersion() >= ProtocolVersions.RELEASE_0_4_1),
                         TIMEOUT_MILLIS,
                         loop))));
   }
