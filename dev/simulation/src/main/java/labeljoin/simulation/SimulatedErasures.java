@@ -1,10 +1,12 @@
 package labeljoin.simulation;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -12,18 +14,19 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import labeljoin.core.ErrorCode;
 import labeljoin.core.ServiceException;
-import labeljoin.core.config.PipelineConfig;
 import labeljoin.core.config.Times;
+import labeljoin.core.cut.CutSummary;
 import labeljoin.core.format.ByteReader;
 import labeljoin.core.join.Example;
 import labeljoin.core.join.ExampleColumns;
 import labeljoin.core.join.FeatureMatch;
+import labeljoin.core.join.JoinReader;
 import labeljoin.core.join.Shard;
+import labeljoin.core.model.Manifest;
 import labeljoin.core.record.Alias;
 import labeljoin.core.record.IdHasher;
 import labeljoin.core.record.LabelEvent;
 import labeljoin.core.record.LabelValue;
-import labeljoin.core.runtime.ClusterClock;
 import labeljoin.core.runtime.Endpoint;
 import labeljoin.node.NodeServices;
 import labeljoin.node.api.LabelService;
@@ -70,9 +73,7 @@ final class SimulatedErasures {
 
   private final Map<String, Long> firstEventTimes = new HashMap<>();
 
-  /**
-   * The ids that a job did not match, and that may have expired before it. They get no tombstone.
-   */
+  /** The ids that had expired before their job, by {@link #checkExpired}. They get no tombstone. */
   private final Set<String> expiredIds = new HashSet<>();
 
   private int unfinishedCount = CARDHOLDER_COUNT;
@@ -134,6 +135,11 @@ final class SimulatedErasures {
           erased == (change.revision() == Example.DELETED_REVISION),
           "the feed has revision " + change.revision() + " of " + formatKey(change));
     }
+    for (Manifest manifest : expires ? List.<Manifest>of() : readManifests()) {
+      for (int window = 0; window < manifest.windows().size() && manifest.cut() <= cut; window++) {
+        checkManifestCounts(manifest, window, changes);
+      }
+    }
     for (Cardholder cardholder : cardholders) {
       for (String requestId : cardholder.requestIds) {
         Prediction prediction = reader.getPrediction(requestId);
@@ -161,6 +167,11 @@ final class SimulatedErasures {
     check(
         heldEvents.stream().noneMatch(event -> ownsRequestId(event.requestId())),
         "labels are held: " + heldEvents);
+  }
+
+  private List<Manifest> readManifests() {
+    return cluster.callUntilAvailable(
+        scorer -> SimulatedCluster.readAll(scorer.services().models().readManifests(0)));
   }
 
   private void runCardholder(Cardholder cardholder) {
@@ -198,44 +209,96 @@ final class SimulatedErasures {
                                         createSelection(scorer, cardholder))))
                     .thenCompose(this::awaitJob)
                     .thenCompose(
-                        status -> {
-                          checkMatchedIds(cardholder, status.result().matchedIds());
-                          return CompletableFuture.allOf(
-                              sendPayment(
-                                  cardholder,
-                                  cardholder.getProbeId(),
-                                  simulator.getEventTime(),
-                                  0,
-                                  Map.of()),
-                              readKeys(cardholder, earlierCut.number())
-                                  .thenAccept(
-                                      keys ->
-                                          check(
-                                              keys.isEmpty(),
-                                              "cut "
-                                                  + earlierCut.number()
-                                                  + " still has "
-                                                  + keys)));
-                        }))
+                        status ->
+                            CompletableFuture.allOf(
+                                checkMatchedIds(cardholder, status.result().matchedIds()),
+                                sendPayment(
+                                    cardholder,
+                                    cardholder.getProbeId(),
+                                    simulator.getEventTime(),
+                                    0,
+                                    Map.of()),
+                                readKeys(cardholder, earlierCut.number())
+                                    .thenAccept(
+                                        keys ->
+                                            check(
+                                                keys.isEmpty(),
+                                                "cut "
+                                                    + earlierCut.number()
+                                                    + " still has "
+                                                    + keys)))))
         .thenCompose(_ -> writePayments(cardholder));
   }
 
-  private void checkMatchedIds(Cardholder cardholder, List<String> matchedIds) {
+  /** A job may omit only a prediction that a later cut has expired, and that no look-up shows. */
+  private CompletableFuture<?> checkMatchedIds(Cardholder cardholder, List<String> matchedIds) {
     check(cardholder.requestIds.containsAll(matchedIds), "the job matched " + matchedIds);
-    PipelineConfig config = simulator.getCluster().config();
-    long expiryTime =
-        simulator.getEventTime()
-            - config.retentionMillis()
-            + (long) (ClusterClock.MAX_SKEW_MILLIS * config.clockSpeed());
-    firstEventTimes.forEach(
-        (requestId, eventTime) -> {
-          if (cardholder.selector == Selector.FEATURE
-              && cardholder.requestIds.contains(requestId)
-              && !matchedIds.contains(requestId)
-              && eventTime <= expiryTime) {
-            expiredIds.add(requestId);
-          }
-        });
+    if (cardholder.selector != Selector.FEATURE || matchedIds.containsAll(cardholder.requestIds)) {
+      return CompletableFuture.allOf();
+    }
+    CompletableFuture<CutSummary> laterCut = new CompletableFuture<>();
+    sendAttempt(scorer -> scorer.reads().flush(), laterCut);
+    return CompletableFuture.allOf(
+        cardholder.requestIds.stream()
+            .filter(requestId -> !matchedIds.contains(requestId))
+            .map(requestId -> laterCut.thenCompose(cut -> checkExpired(requestId, cut)))
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  private CompletableFuture<?> checkExpired(String requestId, CutSummary cut) {
+    check(
+        Objects.requireNonNull(firstEventTimes.get(requestId)) < cut.getExpiryTime(),
+        "the job missed " + requestId + ", which is live in cut " + cut.number());
+    expiredIds.add(requestId);
+    CompletableFuture<JoinReader.History> history = new CompletableFuture<>();
+    sendAttempt(
+        scorer -> scorer.reads().readHistory(requestId, JoinReader.MAX_HISTORY_BYTES), history);
+    return history
+        .thenAccept(
+            found -> check(found.records().isEmpty(), "the job missed a record of " + requestId))
+        .exceptionallyCompose(
+            failure ->
+                hasCode(failure, ErrorCode.NOT_FOUND)
+                    ? CompletableFuture.allOf()
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  /**
+   * A manifest counts erased examples too. The feed has only their deletions, so one counts for
+   * certain from its deletion's cut on, and may have been positive.
+   */
+  private static void checkManifestCounts(Manifest manifest, int window, List<Example> changes) {
+    Map<String, Integer> labelsByKey = new HashMap<>();
+    long deletedCount = 0;
+    long laterDeletedCount = 0;
+    for (Example change : changes) {
+      if (change.windowIndex() != window) {
+        continue;
+      }
+      if (change.revision() == Example.DELETED_REVISION) {
+        deletedCount++;
+        laterDeletedCount += change.cut() > manifest.cut() ? 1 : 0;
+      } else if (change.cut() <= manifest.cut()) {
+        labelsByKey.put(formatKey(change) + "/" + change.eventTime(), change.outcome().label());
+      }
+    }
+    Manifest.WindowSummary counts = manifest.windows().get(window);
+    long erasedCount = counts.exampleCount() - labelsByKey.size();
+    long erasedPositiveCount =
+        counts.positiveCount() - Collections.frequency(labelsByKey.values(), 1);
+    check(
+        erasedCount >= deletedCount - laterDeletedCount
+            && erasedCount <= deletedCount
+            && erasedPositiveCount >= 0
+            && erasedPositiveCount <= erasedCount,
+        "version %d counts %d erased examples and %d positives in window %d, but the feed has %d deletions, %d of them later"
+            .formatted(
+                manifest.version(),
+                erasedCount,
+                erasedPositiveCount,
+                window,
+                deletedCount,
+                laterDeletedCount));
   }
 
   /** The feature's value may be only in a record that no example carries. */
