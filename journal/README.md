@@ -123,6 +123,7 @@ A figure here is of the commit that its entry names, or of the time of that entr
 | Reviews | [fuzzing](runs/fuzzing.md), [library-review](runs/library-review.md), [changed tests of 0.3.1](runs/changed-tests-of-0.3.1.md) and [of 0.4](runs/changed-tests-of-0.4.md), [earlier scripts on 0.4](runs/regression-scripts-0.4.md) |
 | Independent checks of releases | [0.1.0 and 0.2.0](runs/independent-check.md), [0.3.0](runs/independent-check-0.3.0.md), [0.4.0](runs/independent-check-0.4.0.md), [0.4.1](runs/independent-check-0.4.1.md) |
 | The documents against the contract | [0.4.1](runs/promises-0.4.1.md) |
+| Losses of 0.4.1 | [each state against its lifecycle](runs/state-against-lifecycle-0.4.1.md), [the fixes on real processes](runs/fixes-on-real-processes-0.4.1.md) |
 | Checks of 0.4: scoring and aggregates | [calls](runs/check-0.4-calls.md), [scores and labels](runs/check-0.4-scores-and-labels.md), [aggregates](runs/check-0.4-aggregates.md), [their store](runs/check-0.4-aggregate-store.md), [their moves](runs/check-0.4-aggregate-moves.md) |
 | Checks of 0.4: inputs | [watermarks and files](runs/check-0.4-inputs.md), [imports](runs/check-0.4-import.md) |
 | Checks of 0.4: models | [learning](runs/check-0.4-learning.md), [the gate](runs/check-0.4-gate.md), [plain traffic](runs/check-0.4-gate-plain-traffic.md), [deleted corrections](runs/check-0.4-learner.md), [reports](runs/check-of-reports.md) |

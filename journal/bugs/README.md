@@ -58,6 +58,7 @@ By ID. The sections after this one have the earlier releases' bugs.
 - [core4-2: a policy that no scorer had heard of took effect in the past](0.4.1/core4-2-unannounced-policy-applies-to-the-past.md)
 - [core4-3: separated scorers did not count an added one](0.4.1/core4-3-stale-membership-proves-a-schedule.md)
 - [check7-1, check7-2: a reply confirmed what its sender refused](0.4.1/check7-1-peers-confirm-what-they-lack.md)
+- [core4-4: a shorter retention expired a backfill that no cut had covered (partly open)](0.4.1/core4-4-shorter-retention-expires-an-uncovered-backfill.md)
 - [D4: a change feed's retry got an empty 200 for examples that had expired](0.4.1/D4-change-feed-skips-expired-examples.md)
 - [D6: a manual watermark passed a rejected Kafka message](0.4.1/D6-manual-watermark-passes-a-hold.md)
 - [D9: a merchant stayed blocked for weeks after its attack had ended (partly open)](0.4.1/D9-ended-attack-stays-blocked.md)
@@ -97,6 +98,7 @@ By ID. The sections after this one have the earlier releases' bugs.
 - [lead-2: a restored cluster's aggregates counted the payments of `--erasures`](0.4.1/lead-2-restored-aggregates-count-erased-payments.md)
 - [lead-3: a checkpoint of 0.4.0 lost the change feed's 410](0.4.1/lead-3-checkpoint-of-0.4.0-loses-the-410.md)
 - [J8: `full-disks-3` failed once, and its cluster did not stop](0.4.1/J8-remounted-volume-stays-shut-down.md)
+- [J9: the simulator's check of erasures exempted what a job had missed](0.4.1/J9-erasure-check-exempts-its-misses.md)
 - [J12: `sources resume` accepted a message that was rejected after the operator's read (partly open)](0.4.1/J12-resume-accepts-an-unread-rejection.md)
 - [J13 and K24b: aliases or labels that no watermark covers (open)](0.4.1/J13-alias-watermark-misses-a-source.md)
 - [J15: the dead-letter topic lost a message's body after any failed write](0.4.1/J15-dead-letter-loses-the-body.md)

@@ -16,4 +16,4 @@ A model's review of release 0.4 listed pairs that it suspected or had not read. 
 | The configuration, and cold storage | Holds. The new test found that the first fix of [config-2](../bugs/0.4.1/config-2-longer-retention-keeps-expired-records.md) could download and upload a file without end | `PartitionStorePropertyTest` |
 | Pins, candidates and the protocol version, and replaced nodes; declarations, and expiry | Holds | `OperatorStateTest` |
 | The sources' facts, and a declared loss | They stay, so no connector reads a lost label again | `OperatorStateTest` |
-| Declarations and node generations, and data of 0.3.1 | Not tested apart from `CompatibilityTest`, which opens that data | |
+| Declarations and node generations, and data of 0.3.1 | Holds. The stored cluster took a calendar and a `nodes replace`, refused the old machine, and kept both through a restart | One run on real processes |

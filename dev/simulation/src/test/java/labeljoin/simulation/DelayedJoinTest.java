@@ -18,6 +18,7 @@ import labeljoin.core.format.Envelope;
 import labeljoin.core.record.Alias;
 import labeljoin.core.record.LabelValue;
 import labeljoin.node.api.LabelService;
+import labeljoin.testkit.SimulatedMachine;
 import labeljoin.testkit.Simulator;
 import labeljoin.testkit.TestClusters;
 import labeljoin.workload.api.Example;
@@ -25,6 +26,7 @@ import labeljoin.workload.api.ScoreRequest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Records and aliases that reach the join long after their labels or their scoring. A day lasts 10
@@ -98,6 +100,53 @@ class DelayedJoinTest {
 
     assertThat(readExamples(example -> example.record().request().attempt()))
         .isEqualTo(Map.of("late", 0, "late-in-outage", 0, "prompt", 1));
+  }
+
+  @Test
+  void aBackfillThatNoCutCoversOutlastsAShorterRetention() {
+    assertBackfillOutlastsAShorterRetention(/* isCovered= */ false);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "core4-4: a scorer that has missed a shorter retention accepts what has expired",
+      withExceptions = AssertionError.class)
+  void aScorerThatCannotCallTheControllerAcceptsNoExpiredBackfill() {
+    assertBackfillOutlastsAShorterRetention(/* isCovered= */ true);
+  }
+
+  /**
+   * No scorer but the first learns of the change. With {@code isCovered}, the others take calls.
+   */
+  private void assertBackfillOutlastsAShorterRetention(boolean isCovered) {
+    startCluster(100, ProtocolVersions.RELEASE_0_4_1);
+    simulator.runForMillis(20_000);
+    long afterCut = cluster.flush().number();
+    List<String> separatedIds = cluster.getScorerIds().subList(1, 3);
+    for (SimulatedMachine other : simulator.getMachines()) {
+      for (String nodeId :
+          separatedIds.contains(other.getId()) ? List.<String>of() : separatedIds) {
+        simulator.getNetwork().blockCalls(nodeId, other.getId());
+        if (!isCovered) {
+          simulator.getNetwork().blockCalls(other.getId(), nodeId);
+        }
+      }
+    }
+    cluster.setAvoidedMachines(separatedIds.stream().map(simulator::getMachine).toList());
+    simulator.runForMillis(2000);
+    cluster.callUntilAvailable(
+        scorer -> scorer.admin().setRetention(10 * DAY).thenApply(_ -> true));
+    simulator.runForMillis(5000);
+    var request =
+        new ScoreRequest("backfill", simulator.getEventTime() - 50 * DAY, "m", Map.of(), 0);
+    simulator.await(
+        cluster.score(separatedIds.getFirst(), request, TIMEOUT_MILLIS), TIMEOUT_MILLIS);
+    simulator.getNetwork().heal();
+
+    SimulatedReader reader = new SimulatedReader(cluster);
+    List<Example> changes = new ArrayList<>();
+    reader.readExampleChanges(afterCut, reader.flush(), changes::add);
+    assertThat(changes).hasSize(1);
   }
 
   @ParameterizedTest

@@ -47,6 +47,13 @@ final class ExpiryPlanner {
 
   private long lastCoveredTime = Times.NONE;
   private long lastRetentionMillis;
+
+  /**
+   * A replaced retention, by which records were acknowledged until {@code shorteningTime}; or 0.
+   */
+  private long longerRetentionMillis;
+
+  private long shorteningTime;
   private boolean isFirstCut = true;
   private long lastJoinedCut;
   private long lastAdvanceMillis;
@@ -98,9 +105,18 @@ final class ExpiryPlanner {
                 && config.retentionMillis() > lastRetentionMillis
             ? previous.time() - lastRetentionMillis
             : Times.NONE;
+    if (config.retentionMillis() < lastRetentionMillis) {
+      longerRetentionMillis = Math.max(longerRetentionMillis, lastRetentionMillis);
+      shorteningTime = time;
+    } else if (coveredTime >= shorteningTime) {
+      longerRetentionMillis = 0;
+    }
     lastRetentionMillis = config.retentionMillis();
     lastCoveredTime = coveredTime;
     minUncoveredTime = config.getExpirableTime(coveredTime);
+    if (coveredTime != Times.NONE) {
+      minUncoveredTime = Math.min(minUncoveredTime, coveredTime - longerRetentionMillis);
+    }
     long expirableTime = minUncoveredTime;
     if (!holds.isEmpty()) {
       expirableTime = Math.min(expirableTime, holds.getFirst().expirableTime);

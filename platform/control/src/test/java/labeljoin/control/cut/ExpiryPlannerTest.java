@@ -106,6 +106,29 @@ class ExpiryPlannerTest {
     assertThat(cut.expiry().time()).isEqualTo(hiddenTime);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 8, 600})
+  void aShorterRetentionExpiresNothingUntilTheRecordsFromBeforeItAreJoined(int outageSeconds) {
+    frontier = time - DAY;
+    runSeconds(20, true);
+    long coveredTime = time;
+    for (int count = 0; count < outageSeconds; count++) {
+      if (count < 2) {
+        config = config.applyChange(ConfigChange.setRetention(RETENTION / (2 + count), time));
+      }
+      time += 1000;
+      cut =
+          createCut(cut.number() + 1).withExpiry(planner.planExpiry(cut, time, coveredTime, false));
+      planner.recordJoinedCut(cut.number(), time, time);
+    }
+    time += 1000;
+    cut = createCut(cut.number() + 1).withExpiry(planner.planExpiry(cut, time, time, true));
+    assertThat(cut.expiry().time()).isEqualTo(coveredTime - RETENTION);
+
+    runSeconds(17, true);
+    assertThat(cut.expiry().time()).isEqualTo(time - config.retentionMillis());
+  }
+
   /** No failover returns what reads have hidden, and no change expires what waits for the join. */
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
