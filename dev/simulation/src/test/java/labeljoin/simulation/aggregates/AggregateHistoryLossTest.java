@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import labeljoin.aggregates.placement.PlacementProtocol;
 import labeljoin.core.config.Role;
 import labeljoin.core.runtime.Endpoint;
 import labeljoin.node.erasure.ErasureProtocol;
@@ -116,6 +117,21 @@ class AggregateHistoryLossTest {
     assertThat(countMissingValuesAfterLag()).isZero();
     waitForErasure(started);
     assertThat(probeEachScorer()).containsOnly(201.0);
+  }
+
+  /** The controller gets no report of the copies, and so moves none. */
+  @Test
+  void expiredCopiesThatNoMoveReplacesAreRebuilt() {
+    blockScansOfTheJoin();
+    startErasure("first");
+    simulator.runForMillis(60_000);
+    simulator.getNetwork().heal();
+    simulator
+        .getNetwork()
+        .setFilter((_, _, endpoint, _) -> endpoint.equals(PlacementProtocol.POLL));
+    simulator.runForMillis(60_000);
+
+    assertThat(probeEachScorer()).containsOnly(1.0);
   }
 
   private void loseJoinPartitions() {

@@ -45,6 +45,9 @@ public final class CopyHost {
   private static final Logger LOG = LoggerFactory.getLogger(CopyHost.class);
   private static final long REPORT_PERIOD_MILLIS = 100;
 
+  /** A longer time between two joined cuts is an outage of the join. */
+  private static final long MAX_CUT_GAP_MILLIS = 10_000;
+
   /** A slot of this scorer. It has a copy once its stores are open. */
   private final class Assignment {
     final Layout layout;
@@ -56,6 +59,9 @@ public final class CopyHost {
     boolean isOpened;
     boolean isEvicted;
     @Nullable SlotCopy copy;
+
+    /** For how long the join has advanced while the copy had expired, and no new one was built. */
+    long unreplacedMillis;
 
     /** The last turn for a rebuild that this copy has left out, since a peer needed it. */
     long skippedPeriodNumber = Long.MIN_VALUE;
@@ -104,6 +110,8 @@ public final class CopyHost {
   private final Map<Long, Assignment> assignmentsBySlotId = new TreeMap<>();
   private int stoppingCount;
   private long epoch = -1;
+  private long joinedCut;
+  private long joinedMillis;
   private boolean isReporting;
   private boolean hasBeenReady;
   private Health health = Health.GOOD;
@@ -421,7 +429,34 @@ public final class CopyHost {
     return assignment.copy;
   }
 
+  /**
+   * An expired copy applies no cut, so it serves only while a move can replace it. The timeout
+   * outlasts the move's wait for a scorer that is down.
+   */
+  private void rebuildUnreplacedCopies(long elapsedMillis) {
+    boolean isBuilding =
+        assignmentsBySlotId.values().stream()
+            .anyMatch(item -> !item.isEvicted && item.getAppliedCut() == 0);
+    for (Assignment assignment : assignmentsBySlotId.values()) {
+      if (assignment.copy == null || !assignment.copy.hasExpired()) {
+        assignment.unreplacedMillis = 0;
+        continue;
+      }
+      assignment.unreplacedMillis += isBuilding ? 0 : elapsedMillis;
+      if (newEviction.isEvicted()
+          || assignment.unreplacedMillis > 2 * context.getLimits().join().replacementMillis()) {
+        rebuildCopy(assignment, assignment.shardStores, "which no new copy replaces");
+      }
+    }
+  }
+
   private void followJoin() {
+    if (state.getJoinedCut() > joinedCut) {
+      long nowMillis = context.getClock().getMonotonicMillis();
+      rebuildUnreplacedCopies(Math.clamp(nowMillis - joinedMillis, 0, MAX_CUT_GAP_MILLIS));
+      joinedCut = state.getJoinedCut();
+      joinedMillis = nowMillis;
+    }
     for (Assignment assignment : assignmentsBySlotId.values()) {
       if (assignment.copy != null) {
         assignment.copy.followCut(state.getJoinedCut());

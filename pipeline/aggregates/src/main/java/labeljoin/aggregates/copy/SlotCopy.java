@@ -126,6 +126,11 @@ final class SlotCopy {
     return follower.getAppliedCut();
   }
 
+  /** Returns whether the join has deleted changes that this copy has not applied. */
+  boolean hasExpired() {
+    return follower.hasExpired();
+  }
+
   /** Returns whether the controller should move the slot to new copies. */
   boolean isOutdated() {
     return follower.isOutdated() || (follower.hasExpired() && isInSync());
