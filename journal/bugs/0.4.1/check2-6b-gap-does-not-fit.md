@@ -14,4 +14,7 @@
 - **Not chosen.** The same rule on every disk. A copy also protects against a wrong `nodes confirm`, and evens out the directories of `recover-copy`.
 - **Tests.** `FullLogDiskTest.barriersKeepTheirQuorumAfterRestartsWithGapsThatDoNotFit` and the 6 cases of `gapsThatTwoMembersHoldLeaveTheSpaceOfWatermarks` failed without the fix.
   `aRebootedReplicaOnAFullDiskNeedsWhatOnlyOneMemberHolds` fails if a reboot is treated as a restart.
+- **A regression of this fix,** which a model tester found by reading: a replica with damage of a known extent fetched nothing on a full disk while one peer was away, so barriers had no quorum.
+  Those streams are now required too. `aDamagedReplicaOnAFullDiskIsRepairedFromOnePeer` failed before.
+  A cut still needs two zones. So while one is lost and another is full, flushes wait for the records that only the third holds, with or without damage.
 - **Cost.** None. A rebooted replica still waits for space if a stream that only one peer holds whole does not fit, since it may have been the other holder. `nodes confirm`, which the status names, ends that wait.

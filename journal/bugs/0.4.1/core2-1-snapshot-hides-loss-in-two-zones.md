@@ -34,7 +34,7 @@ in every call while a zone is down, and would not survive the reinstallation. Zo
 
 ## Tests and cost
 
-`DiskLossTest.anEmptiedDiskStillExposesItsPeersSnapshot` (8 seeds) and `aRebootedDiskRefillsNoMemberBeforeBothHaveCheckedIt` (4) fail without their part of the fix. `waitsForOperatorAfterASnapshotAndAWipe` now empties
-the identity directory too, and is still expected to fail.
+`DiskLossTest.anEmptiedDiskStillExposesItsPeersSnapshot` (8 seeds) and `aRebootedDiskRefillsNoMemberBeforeBothHaveCheckedIt` (4) fail without their part of the fix. `waitsForOperatorAfterASnapshotAndAWipe` and
+`waitsForOperatorAfterAWipeThatDirectlyFollowsASnapshot` have the two remaining cases, and are expected to fail.
 
 The file `log-peer-positions` is new, and is written only after `upgrade finalize`: up to four times a second for each live peer while another is away, and otherwise not. Its effect on latency was not measured.

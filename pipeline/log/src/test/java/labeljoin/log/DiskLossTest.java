@@ -324,22 +324,41 @@ class DiskLossTest {
     assertThat(identityDisk.listPaths().contains(Replica.PEER_POSITIONS_NAME)).isEqualTo(isStored);
   }
 
-  /** Only a1 and b1 hold the call, and both lose it with their identity directories. */
   @Test
   @ExpectedToFail(
       value = "core2-1: the disks equal those after a reboot of a1 and the loss of b1's alone",
       withExceptions = AssertionError.class)
   void waitsForOperatorAfterASnapshotAndAWipe() {
+    assertFlushWaitsAfterSnapshotAndWipe(/* losesIdentity= */ true);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "core2-1: b1 fails before a1's next position has reached it",
+      withExceptions = AssertionError.class)
+  void waitsForOperatorAfterAWipeThatDirectlyFollowsASnapshot() {
+    assertFlushWaitsAfterSnapshotAndWipe(/* losesIdentity= */ false);
+  }
+
+  /** Only a1 and b1 hold the call, and both lose it. */
+  private static void assertFlushWaitsAfterSnapshotAndWipe(boolean losesIdentity) {
     LogCluster cluster = LogCluster.startHealthy(44, "a1", "b1", "c1");
     cluster.stopController();
     cluster.getMachine("c1").kill();
     cluster.simulator.runForMillis(2000);
     SimulatedMachine.Snapshot snapshot = cluster.getMachine("a1").takeSnapshot();
+    cluster
+        .simulator
+        .getNetwork()
+        .setFilter((_, _, endpoint, _) -> !losesIdentity && endpoint.equals(LogProtocol.SYNC));
     cluster.commitPredictions("a1", 2);
     cluster.getMachine("a1").restoreSnapshot(snapshot);
     cluster.getMachine("b1").losePower();
     cluster.getDisk("b1").wipe("");
-    cluster.getMachine("b1").getIdentityDisk().wipe("");
+    if (losesIdentity) {
+      cluster.getMachine("b1").getIdentityDisk().wipe("");
+    }
+    cluster.simulator.getNetwork().setFilter((_, _, _, _) -> false);
 
     cluster.startScorers();
     cluster.startController();

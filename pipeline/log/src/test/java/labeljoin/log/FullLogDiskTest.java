@@ -103,6 +103,32 @@ class FullLogDiskTest {
     cluster.flush();
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void aDamagedReplicaOnAFullDiskIsRepairedFromOnePeer(long seed) {
+    startGroups(seed, 1);
+    cluster.checkpointsPaused = true;
+    cluster.runLoad(1000, 2, "a1");
+    SimulatedDisk disk = cluster.getDisk("c1");
+    var budget = cluster.getMachine("c1").getProcess().getDiskBudget();
+    // Neither the loss of the damaged file nor its deletion ends this shortage.
+    disk.setUsableBytes(2 * budget.getReserveBytes(Use.WATERMARKS));
+    cluster.runLoad(4000, 2, "a1");
+    cluster.getMachine("b1").kill();
+    cluster.simulator.runForMillis(2000);
+    assertThat(cluster.getWriter("a1").isWritable()).isFalse();
+    double repairedBytes = cluster.getMetric("c1", "log_repaired_bytes_total");
+
+    disk.flipBit(cluster.listWalPaths("c1").get(1));
+
+    cluster.simulator.waitUntil(
+        "c1 is repaired",
+        () -> cluster.getMetric("c1", "log_repaired_bytes_total") > repairedBytes,
+        60_000);
+    cluster.simulator.runForMillis(10_000);
+    assertThat(hasQuorum()).isTrue();
+  }
+
   private boolean hasQuorum() {
     return cluster.getController().getHealth().waitReasons().stream()
         .noneMatch(reason -> reason.code() == WaitReason.Code.LOG_QUORUM_MISSING);

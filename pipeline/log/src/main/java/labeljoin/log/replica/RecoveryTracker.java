@@ -80,7 +80,7 @@ final class RecoveryTracker {
   /** For each group that is catching up, by member, the inventory that must be copied. */
   private final Map<Long, Map<String, Peer.Inventory>> targets = new HashMap<>();
 
-  /** The streams that the catch-up of a group with barriers waits for. */
+  /** The streams that a known loss, or the catch-up of a group with barriers, waits for. */
   private final Set<String> requiredStreamIds = new HashSet<>();
 
   private final ArrayDeque<KnownLoss> knownLosses = new ArrayDeque<>();
@@ -197,6 +197,10 @@ final class RecoveryTracker {
       Function<String, Peer> getPeer, boolean hasCheckedAllPeers, boolean hasRepairSpace) {
     requiredStreamIds.clear();
     undoRepairedLosses(hasCheckedAllPeers);
+    knownLosses.stream()
+        .flatMap(loss -> loss.saved().inventory().stream())
+        .filter(catalog::lacksData)
+        .forEach(stream -> requiredStreamIds.add(stream.streamId()));
     ReplicaGroups groups = catalog.getGroups();
     trustedGroupIds.removeIf(groups::isDeleted);
     caughtUpGroupIds.removeIf(groups::isDeleted);
