@@ -64,7 +64,7 @@ A model went through these leads again.
 | A checkpoint of 0.4.0 lacks `lastOverdueCut` | Shown on a store, and [fixed](../bugs/0.4.1/lead-3-checkpoint-of-0.4.0-loses-the-410.md) |
 | A rehearsed restore's cold objects are reached by no erasure | True by reading. They belong to another cluster, and docs/backup.md now says to delete them |
 | After `declare-data-lost`, an intact partition that replays earlier cuts loses the labels that came by a lost partition's aliases | True by reading, and not run. The replay needs the aliases that were declared lost, so those labels are part of the loss. docs/faults.md now says so |
-| A controller that dies between the write of a pause or pin and that of its version leaves the pin alone | Possible by reading, and not run. The command then repeats its commit on the next controller. If it has died too, the status shows the pin |
+| A controller that dies between the write of a pause or pin and that of its version leaves the pin alone | By reading, one task's writes are one commit, unless the pending batch fills between them. The command then repeats its commit on the next controller, and the status shows the pin. Not run |
 
 These lose no data and give no wrong answer, and were not run:
 

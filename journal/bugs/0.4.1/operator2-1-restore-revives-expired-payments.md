@@ -14,4 +14,4 @@
 
 - **Tests.** `RestoredRetentionTest.whatTheSourceHadExpiredAtAnErasureNeverReturns`, `ExpiryTimeFileTest` and `EraseCommandTest`.
 - **Cost.** Operators keep a second file. `ConfigChange.Retention` has one more component, which only a restored cluster writes, at protocol version 6. The status of an erasure has `cluster_id` and `expiry_time`.
-- **Limit.** Without `FILE.expiry`, as after an erasure by 0.4.0, a longer retention in the restored cluster still shows those payments, and so does a backup that lacks some of their examples. The trainer's samples have them until the resume.
+- **Limit (operator2-1b).** Without `FILE.expiry`, as after an erasure by 0.4.0, a longer retention in the restored cluster still shows those payments, and so does a backup that lacks some of their examples. The trainer's samples have them until the resume.
