@@ -8,3 +8,17 @@
 - **Tests.** Three of `UnevenDaysTest`, and `CalendarTrafficTest.aSurgeOfTheOnlySourceDoesNotReturnAsAFaultThreeWeeksLater`.
 - **Cost.** The outage of a source that has had backlogs is noticed later, by their length.
 - **Open.** Such batches still cause a false `feed_changed` on some days: 15 of 56 in seed 60, down from 29. A first model has no earlier level to bound it. `UnevenDaysTest.irregularBatchesOfTheOnlySourceCauseNoWarning` is expected to fail.
+
+## A source's own noise
+
+Every source's days were assumed to vary by 10% beyond a Poisson count. `DelayCurve` now takes a lower bound of the median error of its settled days, if that is larger.
+`UnevenDaysTest.daysThatAreAsNoisyAsTheSourcesEarlierOnesCauseNoWarning` failed before. The counts are with declarations, replayed candidates and the fix of [gate-22](gate-22-real-change-accepts-a-backlog.md).
+
+| Seeds | Days off by over 1.25, before and after | Days with `feed_changed`, true ones included |
+|---|---|---|
+| 3001 to 3050 and 4001 to 4050, for tuning | 426, 424 | 1,090, 1,069 |
+| 12 new ones with batches or a backlog | 49, 46 | 140, 131 |
+
+- **Failed.** The mean error instead of the median. An earlier attack or flood raised it, and the gate harmed 10 days of seeds 4001 to 4050 instead of 6.
+- **Cost.** A noisy source's fault is found later, and its end too: seed 4047 warns for 15 days instead of 8.
+- **Still open.** A gap that is longer than the source's earlier ones has the labels of an outage. With random gaps, the warning came on 28 of 336 days, and the level stayed.

@@ -203,14 +203,16 @@ final class ChangeResolver {
   }
 
   /**
-   * Returns whether {@code later} is only the return of the labels that {@code earlier} changed.
+   * Returns whether {@code later} is only the return of the labels that {@code earlier} changed. If
+   * {@code earlier} is by report day, {@code later} may also be their surplus, as after a backlog.
    */
   private boolean hasEnded(Fault earlier, Fault later) {
     return later.sourceIndexes().equals(earlier.sourceIndexes())
         && earlier.sourceIndexes().stream()
             .allMatch(source -> curves.get(source).getChange() == null)
         && later.onset().day() > earlier.onset().day()
-        && !isSignificant(later.sourceIndexes(), later.onset()::containsCell)
+        && (earlier.onset().byReportDay()
+            || !isSignificant(later.sourceIndexes(), later.onset()::containsCell))
         && isSignificant(
             earlier.sourceIndexes(),
             cell -> earlier.onset().containsCell(cell) && !later.onset().containsCell(cell));
@@ -252,6 +254,16 @@ final class ChangeResolver {
             .count();
     boolean lasting =
         certain && today - suspectDay >= DelayCurve.RECENT_DAY_COUNT - 1 && reportDayCount > 2;
+    if (applicable != null
+        && applicable.cause() == Resolution.Cause.REAL
+        && applicable.source() == null
+        && certain
+        && !lasting
+        && age < MAX_ONSET_AGE) {
+      // No change of fraud explains it, so the statement may be about another change. Accepting a
+      // backlog would make its days the source's only usual ones.
+      return false;
+    }
     // After the longest delay no label can decide it, and the days before it are about to go.
     if (applicable == null && !lasting && age < Math.max(MAX_ONSET_AGE, maxDelay)) {
       return false;

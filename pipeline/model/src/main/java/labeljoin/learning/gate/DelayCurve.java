@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntToDoubleFunction;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import labeljoin.learning.gate.Triangle.Cell;
 import org.jspecify.annotations.Nullable;
 
@@ -55,8 +56,14 @@ final class DelayCurve {
   /** Keeps the rate of a delay without labels above 0. */
   private static final double MIN_BIN_COUNT = 0.05;
 
-  /** The variation of a day's labels beyond that of a Poisson count. */
-  private static final double DAILY_NOISE_SIGMA = 0.1;
+  /** The least variation of a day's labels beyond that of a Poisson count. */
+  private static final double MIN_NOISE_SIGMA = 0.1;
+
+  /** A Poisson count with a lower mean is too far from normal for {@link #CHI_SQUARED_MEDIAN}. */
+  private static final double MIN_NORMAL_COUNT = 5;
+
+  /** With one degree of freedom. */
+  private static final double CHI_SQUARED_MEDIAN = 0.455;
 
   private final List<Period> periods;
   private final double[] rates;
@@ -244,8 +251,13 @@ final class DelayCurve {
     for (int delay = 0; delay < rates.length; delay++) {
       dailyCount += exposures[delay] > 0 ? dailyExposure * rates[delay] : 0;
     }
-    dispersion = 1 + DAILY_NOISE_SIGMA * DAILY_NOISE_SIGMA * dailyCount;
     sums = accumulateRates(rates);
+    Predicate<Cell> isSettled =
+        cell ->
+            getUse(cell) == fittedUse
+                && !isSuspect.test(cell)
+                && cell.reportDay < today - RECENT_DAY_COUNT;
+    dispersion = 1 + estimateNoiseVariance(cells, isSettled, getLevel, today) * dailyCount;
     double[] usualSums = accumulateRates(getUsualRates());
     // Added labels may be false, so a changed source is no more evidence than it was.
     double trust =
@@ -261,6 +273,42 @@ final class DelayCurve {
                   : use == Use.USUAL ? 1 : 0)
               / dispersion;
     }
+  }
+
+  /**
+   * Returns the relative variance of a day's labels beyond that of a Poisson count, from the sums
+   * of the settled cells by report day and group of delays. It is a lower confidence bound of their
+   * median, which an earlier attack or flood does not raise.
+   */
+  private double estimateNoiseVariance(
+      List<Cell> cells, Predicate<Cell> isSettled, IntToDoubleFunction getLevel, int today) {
+    int dayCount = cells.isEmpty() ? 0 : today - cells.getFirst().reportDay;
+    double[] counts = new double[dayCount * FaultSearch.GROUP_COUNT];
+    double[] expectedCounts = new double[counts.length];
+    double[] sums = accumulateRates(rates);
+    for (Cell cell : cells) {
+      if (isSettled.test(cell)) {
+        int index =
+            (today - 1 - cell.reportDay) * FaultSearch.GROUP_COUNT
+                + FaultSearch.getGroup(cell.getLastDelay());
+        counts[index] += cell.count;
+        expectedCounts[index] +=
+            cell.exposure * getLevel.applyAsDouble(cell.eventDay) * sumRates(sums, cell);
+      }
+    }
+    double[] variances =
+        IntStream.range(0, counts.length)
+            .filter(index -> expectedCounts[index] >= MIN_NORMAL_COUNT)
+            .mapToDouble(
+                index -> {
+                  double error = counts[index] / expectedCounts[index] - 1;
+                  return error * error / CHI_SQUARED_MEDIAN - 1 / expectedCounts[index];
+                })
+            .sorted()
+            .toArray();
+    int rank = (int) Math.max(0, variances.length / 2.0 - Math.sqrt(variances.length));
+    return Math.clamp(
+        variances.length == 0 ? 0 : variances[rank], MIN_NOISE_SIGMA * MIN_NOISE_SIGMA, 1);
   }
 
   Use getUse(Cell cell) {

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import labeljoin.core.config.ConfigParser;
@@ -97,6 +98,9 @@ final class GateDriver {
   /** From this day on, every approved payment is outside the segment. */
   int segmentEndDay = Integer.MAX_VALUE;
 
+  /** Returns the day on which one label arrives, from the day on which it is due. */
+  IntUnaryOperator drawArrivalDay;
+
   /** If false, a round has the changes of its last day alone. */
   boolean samplesEveryDay;
 
@@ -111,6 +115,7 @@ final class GateDriver {
   private final double[] shares;
   private final SplittableRandom random;
   private final Map<Integer, Long> issuerCountsByDay = new HashMap<>();
+  private final Map<Integer, List<DailyCount.Key>> postponedLabelsByDay = new HashMap<>();
   private final PredictionRecord record = new PredictionRecord(CONFIG.initialSchema());
   private final List<Resolution> resolutions = new ArrayList<>();
 
@@ -224,6 +229,10 @@ final class GateDriver {
                   .toArray());
       for (int source = 0; source < SHARES.length; source++) {
         drawLabels(source, day, counts);
+      }
+      for (DailyCount.Key label : postponedLabelsByDay.getOrDefault(day, List.of())) {
+        counts.addCount(new DailyCount.Key(DailyCount.Kind.EVENT, label.sourceIndex(), 0, day), 1);
+        counts.addCount(label, 1);
       }
       counts.addCount(
           new DailyCount.Key(DailyCount.Kind.EVENT, ISSUER, 0, day),
@@ -347,6 +356,14 @@ final class GateDriver {
                   / (MAX_DELAYS[source] - MIN_DELAYS[source] + 1)
                   * segmentFactors.get(labelDay - delay)[source]
                   * labelFactor.getFactor(source, labelDay - delay, labelDay));
+      for (; drawArrivalDay != null && count > 0; count--) {
+        int arrivalDay = drawArrivalDay.applyAsInt(labelDay);
+        postponedLabelsByDay
+            .computeIfAbsent(arrivalDay, _ -> new ArrayList<>())
+            .add(
+                new DailyCount.Key(
+                    DailyCount.Kind.FRAUD_ADDED, source, labelDay - delay, arrivalDay));
+      }
       counts.addCount(new DailyCount.Key(DailyCount.Kind.EVENT, source, 0, labelDay), count);
       issuerCountsByDay.merge(labelDay, source == ISSUER ? count : 0, Long::sum);
       counts.addCount(

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.SplittableRandom;
 import java.util.stream.DoubleStream;
+import labeljoin.learning.declaration.Resolution;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -74,9 +76,57 @@ class UnevenDaysTest {
     assertSingleSourceLevelStays(createBacklog(2));
   }
 
+  /** The fraud rate rises on the backlog's first day, and the learner follows a week later. */
+  @ParameterizedTest
+  @CsvSource({"1, 1, 104", "2, 2, 104", "3, 2, 105", "4, 3, 105"})
+  void statingARealChangeDoesNotAcceptABacklog(long seed, int repaymentDayCount, int statementDay) {
+    GateDriver driver = new GateDriver(seed, 15_000, 0, 1, 0);
+    SplittableRandom random = new SplittableRandom(seed);
+    driver.labelFactor = (_, eventDay, _) -> eventDay >= 102 ? 2.5 : 1;
+    driver.drawArrivalDay =
+        dueDay ->
+            dueDay >= 102 && dueDay < 105 && random.nextInt(10) > 0
+                ? 105 + random.nextInt(repaymentDayCount)
+                : dueDay;
+    driver.playRound(100, 1, 1);
+    driver.playDays(statementDay - 100, 1, 1);
+    driver.resolveChange(Resolution.Cause.REAL, null, null);
+
+    while (driver.day < 125) {
+      driver.playRound(1, driver.day < 109 ? 1 : 2.5, 1);
+      assertThat(driver.getServedLevel()).as("day %d", driver.day).isBetween(0.75, 3.1);
+    }
+    assertThat(driver.getServedLevel() / 2.5).isBetween(0.8, 1.25);
+  }
+
   @Test
   void aBatchOfTheOnlySourceOnEveryThirdDayKeepsTheLevel() {
     assertSingleSourceLevelStays((_, _, labelDay) -> labelDay % 3 == 0 ? 2.8 : 0.1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void daysThatAreAsNoisyAsTheSourcesEarlierOnesCauseNoWarning(int seed) {
+    double[] factors = new SplittableRandom(seed).doubles(120, 0.4, 1.6).toArray();
+    GateDriver driver = new GateDriver(seed, 15_000, 0, 1, 0);
+    driver.labelFactor = (_, _, labelDay) -> factors[labelDay];
+    driver.playRound(100, 1, 1);
+
+    assertThat(driver.playDays(20, 1, 1)).flatExtracting(Verdict::warnings).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void aNoisySourceThatLosesMostOfItsLabelsKeepsTheLevel(int seed) {
+    double[] factors = new SplittableRandom(seed).doubles(120, 0.4, 1.6).toArray();
+    GateDriver driver = new GateDriver(seed, 15_000, 0, 1, 0);
+    driver.labelFactor = (_, _, labelDay) -> factors[labelDay] * (labelDay < 105 ? 1 : 0.3);
+    driver.playRound(100, 1, 1);
+    driver.playDays(7, 1, 1);
+
+    assertThat(driver.playDays(10, 0.3, 1).getLast().warnings())
+        .anyMatch(warning -> warning.startsWith("feed_changed"));
+    assertThat(driver.getServedLevel()).isBetween(0.8, 1.25);
   }
 
   @Test
