@@ -6,12 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import labeljoin.core.cluster.StateKeys;
 import labeljoin.core.config.Role;
 import labeljoin.core.join.ExampleColumns;
 import labeljoin.core.join.Shard;
 import labeljoin.node.api.ReadService;
 import labeljoin.simulation.SimulatedCluster;
 import labeljoin.testkit.Simulator;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -57,6 +59,32 @@ class ReplayedRetentionTest {
     simulator.runForMillis(30_000);
 
     assertThat(countExamplesDuringRestart(cut)).containsOnly(expectedCount);
+  }
+
+  @Test
+  void aStalledJoinServesExportsOnceTheChangeIsCheckpointed() {
+    long cut = emitExamples(1);
+    int expectedCount = countExamples(cut);
+    lengthenRetention();
+    long changeCut = fixture.reader.flush();
+    simulator.waitUntil(
+        "the change is checkpointed",
+        () ->
+            fixture.cluster.getNode("n1").state().get(StateKeys.JOIN_PROGRESS).checkpointedCut()
+                >= changeCut,
+        120_000);
+    scorePayment();
+    fixture.reader.flush();
+    simulator.getNetwork().setFilter((_, _, endpoint, _) -> endpoint.name().equals("join.shuffle"));
+
+    assertThat(countExamplesDuringRestart(cut)).containsOnly(expectedCount);
+  }
+
+  private void scorePayment() {
+    var request = fixture.traffic.createRequest(1);
+    simulator.await(
+        fixture.cluster.score(fixture.cluster.chooseScorer(), request, TIMEOUT_MILLIS),
+        TIMEOUT_MILLIS);
   }
 
   /** Returns a cut that has the examples of all payments. The retention lasts 12 s. */

@@ -67,8 +67,9 @@ public final class QueryProtocol {
           "join.close-scan", 1, ScanId.class, Endpoint.Empty.class, Endpoint.TrafficClass.BULK);
 
   /**
-   * The controller answers with a joined cut that holds every finished erasure. An export asks it
-   * first, since both its reader and a former owner may have missed an erasure or an expiry.
+   * The controller answers with a cut that holds every finished erasure and joined change of the
+   * retention, or with 0. An export asks it first, since both its reader and a former owner may
+   * have missed one.
    */
   public static final Endpoint<Endpoint.Empty, Long> READ_ERASURE_CUT =
       new Endpoint<>(

@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import labeljoin.aggregates.placement.SlotMover;
 import labeljoin.core.ErrorCode;
@@ -31,6 +32,7 @@ import labeljoin.core.format.Envelope;
 import labeljoin.core.join.FeatureMatch;
 import labeljoin.core.join.JoinProgress;
 import labeljoin.core.join.JoinReader;
+import labeljoin.core.record.ConfigChange;
 import labeljoin.core.record.IdHasher;
 import labeljoin.core.runtime.Endpoint;
 import labeljoin.core.runtime.EventLoop;
@@ -189,21 +191,40 @@ public final class ErasureCoordinator {
                 .thenApply(_ -> getStatus(request.jobId())));
     term.serve(
         QueryProtocol.READ_ERASURE_CUT,
-        (_, _) -> term.confirmLeadership().thenApply(_ -> getMinExportCut()));
+        (_, _) -> term.confirmLeadership().thenCompose(_ -> findMinExportCut()));
     jobs.values().forEach(this::enqueueStage);
   }
 
+  private CompletableFuture<Long> findMinExportCut() {
+    long erasureCut = QueryProtocol.checkErasureCut(term.get(StateKeys.ERASURE_CUT));
+    return findRetentionCut().thenApply(cut -> Math.max(cut, erasureCut));
+  }
+
   /**
-   * A store that replays the log can serve an earlier cut, but lacks the later erasures, expiry and
-   * changes of the retention, which apply to every cut.
+   * Returns a cut that has every joined change of the retention. A store that replays the log can
+   * serve an earlier cut, but would hide predictions by an earlier retention. It is the
+   * checkpointed cut if possible, since an owner has that one even while the join is stalled.
    */
-  private long getMinExportCut() {
+  private CompletableFuture<Long> findRetentionCut() {
+    List<ConfigChange> changes = Objects.requireNonNull(term.get(StateKeys.SCHEMA)).configChanges();
+    int retentionVersion =
+        IntStream.rangeClosed(1, changes.size())
+            .filter(version -> changes.get(version - 1).retention() != null)
+            .max()
+            .orElse(0);
+    if (retentionVersion == 0) {
+      return CompletableFuture.completedFuture(0L);
+    }
     JoinProgress joinProgress = term.get(StateKeys.JOIN_PROGRESS);
     if (joinProgress == null) {
       throw ServiceException.unavailable("the controller has not loaded the join's progress");
     }
-    return Math.max(
-        joinProgress.joinedCut(), QueryProtocol.checkErasureCut(term.get(StateKeys.ERASURE_CUT)));
+    return cuts.readSummary(joinProgress.checkpointedCut())
+        .handle(
+            (checkpointed, failure) ->
+                failure == null && checkpointed.configVersion() >= retentionVersion
+                    ? joinProgress.checkpointedCut()
+                    : joinProgress.joinedCut());
   }
 
   private CompletableFuture<ErasureProtocol.Status> addJob(Selection selection) {
