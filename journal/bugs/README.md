@@ -54,7 +54,7 @@ By ID. The sections after this one have the earlier releases' bugs.
 - [core3-3: after a failover of the join, exports followed an earlier retention](0.4.1/core3-3-replaying-store-uses-an-earlier-retention.md)
 - [core4-1: a pushed version hid a missing policy](0.4.1/core4-1-pushed-version-hides-a-policy.md)
 - [core3-4, core3-5: a held label became unmatched while its payment was live](0.4.1/core3-4-label-is-unmatched-before-its-payment-is-joined.md)
-- [core3-6: after an outage of the coordinators, a late attempt replaced the record](0.4.1/core3-6-outage-makes-a-late-attempt-prompt.md)
+- [core3-6: after an outage of the coordinators, a late attempt replaced the record (partly open)](0.4.1/core3-6-outage-makes-a-late-attempt-prompt.md)
 - [core4-2: a policy that no scorer had heard of took effect in the past](0.4.1/core4-2-unannounced-policy-applies-to-the-past.md)
 - [core4-3: separated scorers did not count an added one](0.4.1/core4-3-stale-membership-proves-a-schedule.md)
 - [check7-1, check7-2: a reply confirmed what its sender refused](0.4.1/check7-1-peers-confirm-what-they-lack.md)

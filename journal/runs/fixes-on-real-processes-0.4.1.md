@@ -10,7 +10,7 @@ A model ran each case once, on three to six processes of one busy machine.
 | config-2: an expired marker and a longer retention | 0.4.0: still in the trainer's checkpoints and the blocks after 330 s | In no file after 287 s |
 | core3-4: three held labels, and an outage of 15 s or 80 s | No label after 15 s | The two that were held at the scoring |
 | core3-5: an alias after 6.5 or 13 days, with a retention of 6 | No label after 6.5 | The label |
-| core3-6: attempts 10.5 minutes after their first records | All four were carried | Only the one that [came first in its cut](../bugs/0.4.1/core3-6-outage-makes-a-late-attempt-prompt.md) |
+| core3-6: attempts 10.5 minutes after their first records | All four were carried | Only the one that came first in its cut, until [check8-4](../bugs/0.4.1/core3-6-outage-makes-a-late-attempt-prompt.md) |
 | core4-4 | No example | Its example |
 | The testers' scripts of access-1 with its search of the files, access-2, replica-7 and restore-1 | Not run again | Pass |
 

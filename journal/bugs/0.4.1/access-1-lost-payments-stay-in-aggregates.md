@@ -17,3 +17,9 @@
 
 A wrong guess, from a model's review: that an emptied partition fails the round that spans the loss, so that the trainer skips the other partitions' erasures too. It gives no changes for its lost cuts instead.
 `ErasureTest.aLostPartitionHidesNoErasureOfAnIntactOneFromTraining` passed without the fix that was written for it, which was dropped.
+
+## check8-1: a joiner that trained kept them
+
+- **Found by** a model that tested that fix with every trainer down.
+- **Cause and fix.** Only trainers received the lost ranges. Joiners now do too. No other state entry is limited to trainers.
+- **Test.** `ErasureTest.lostRangesReachEveryNodeThatMayTrain`, which failed before. The tester's script passes.

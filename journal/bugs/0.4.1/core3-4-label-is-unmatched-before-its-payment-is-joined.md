@@ -10,3 +10,11 @@
 - **Rejected, by reasoning.** Holding labels until the expiry time: without watermarks, none would ever be listed as unmatched. Letting every live prediction claim unmatched events: rule 6 refuses one that was unmatched before the payment was sent.
 - **Tests.** `DelayedJoinTest`, whose four cases of these failed before, and `PartitionStorePropertyTest.everyQueryMatchesTheNaiveJoinWithDelayedRecords`. Its model has the new rule for finalized cuts, and the earlier one for the others.
 - **Cost.** `/v1/unmatched-labels` can list an event that is matched later, and a postponed expiry keeps unmatched events on disk too. The join's manifest has one more component. It applies from `upgrade finalize` on.
+
+## check8-2: an alias brought back a label that was unmatched before its payment
+
+- **Found by** a model that tested this fix. The label preceded a backfill, and labelled it only if the alias came last.
+- **Cause.** The alias's partition does not know when the payment was scored, and the payment's took the event for a new one.
+- **Fix.** The outbox marks an unmatched event. A later payment refuses it if it was scored after that event's deadline, which `RecordDelays` gives within 5 s of wall time. Within that time, the payment gets the label.
+- **Tests.** `DelayedJoinTest.anAliasResolvesOnlyALabelThatWasHeldWhenItsPaymentWasScored` and the generated comparison. The tester's script passes.
+- **Cost.** One more kind of entry in the outboxes. The refused event is listed under its request id.

@@ -56,6 +56,22 @@ class AliasOrderTest {
     assertThat(readWinningIds()).containsOnly("first");
   }
 
+  /** The cuts go on for the other group, but no flush ends. */
+  @Test
+  void aliasesAreAcceptedInOrderWhileTwoScorersOfAGroupAreDown() {
+    simulator = new Simulator(1, TestClusters.createSpec(15));
+    cluster = new SimulatedCluster(simulator);
+    cluster.flush();
+    List<String> downIds = listNodeIds(Role.SCORER).subList(3, 5);
+    downIds.forEach(nodeId -> simulator.getMachine(nodeId).kill());
+    cluster.setAvoidedMachines(
+        listNodeIds(Role.SCORER).subList(3, 6).stream().map(simulator::getMachine).toList());
+    sendConflicts(() -> {});
+    downIds.forEach(cluster::start);
+
+    assertThat(readWinningIds()).hasSize(ALIAS_COUNT).containsOnly("first");
+  }
+
   @Test
   void aliasesAreAcceptedWithoutAController() {
     assertThat(sendConflictsWithoutController()).hasSize(ALIAS_COUNT);

@@ -83,6 +83,29 @@ class DelayedJoinTest {
     assertThat(readExamples(example -> example.outcome().label())).isEqualTo(Map.of("pay", 1));
   }
 
+  /** Each label precedes its payment, and has passed the retention when the last alias arrives. */
+  @Test
+  void anAliasResolvesOnlyALabelThatWasHeldWhenItsPaymentWasScored() {
+    startCluster(10, ProtocolVersions.RELEASE_0_4_1);
+    long labelTime = simulator.getEventTime() - 9 * DAY - 18 * HOUR;
+    long eventTime = labelTime + 44 * HOUR;
+    List.of("in-time", "alias-first", "alias-last")
+        .forEach(name -> sendFraud(name, labelTime, true));
+    scorePayment("in-time", eventTime, 0);
+    simulator.runForMillis(11_000);
+    sendAliases(List.of(new Alias("alias-first", "alias-first")), Times.NONE);
+    cluster.flush();
+    scorePayment("alias-first", eventTime, 0);
+    scorePayment("alias-last", eventTime, 0);
+    cluster.flush();
+    sendAliases(
+        List.of(new Alias("alias-last", "alias-last"), new Alias("in-time", "in-time")),
+        Times.NONE);
+
+    assertThat(readExamples(example -> example.outcome().label()))
+        .isEqualTo(Map.of("in-time", 1, "alias-first", 0, "alias-last", 0));
+  }
+
   @Test
   void anAttemptIsLateByTheTimeAtWhichAnOutageScoredItsFirstRecord() {
     startCluster(100, ProtocolVersions.RELEASE_0_4_1);
@@ -100,6 +123,28 @@ class DelayedJoinTest {
 
     assertThat(readExamples(example -> example.record().request().attempt()))
         .isEqualTo(Map.of("late", 0, "late-in-outage", 0, "prompt", 1));
+  }
+
+  @Test
+  void anAttemptOnAnotherScorerIsLateInAnyOrderOfTheStreams() {
+    startCluster(100, ProtocolVersions.RELEASE_0_4_1);
+    setCoordinatorsPaused(true);
+    long eventTime = simulator.getEventTime();
+    Map<String, Integer> expected = new TreeMap<>();
+    for (int attempt = 0; attempt < 3; attempt++) {
+      simulator.runForMillis(attempt == 2 ? 630_000 : 0);
+      for (int route = 0; route < 27; route++) {
+        String scorerId = cluster.getScorerIds().get(route / Math.powExact(3, attempt) % 3);
+        boolean hasRetry = route % 2 == 0;
+        if (attempt != 1 || hasRetry) {
+          scorePayment(scorerId, "pay-" + route, eventTime, attempt);
+        }
+        expected.put("pay-" + route, hasRetry ? 1 : 0);
+      }
+    }
+    setCoordinatorsPaused(false);
+
+    assertThat(readExamples(example -> example.record().request().attempt())).isEqualTo(expected);
   }
 
   @Test
@@ -193,9 +238,12 @@ class DelayedJoinTest {
 
   /** One scorer logs all records, so that a cut has them in their order. */
   private void scorePayment(String requestId, long eventTime, int attempt) {
+    scorePayment(cluster.getScorerIds().getFirst(), requestId, eventTime, attempt);
+  }
+
+  private void scorePayment(String scorerId, String requestId, long eventTime, int attempt) {
     var request = new ScoreRequest(requestId, eventTime, "m", Map.of(), attempt);
-    simulator.await(
-        cluster.score(cluster.getScorerIds().getFirst(), request, TIMEOUT_MILLIS), TIMEOUT_MILLIS);
+    simulator.await(cluster.score(scorerId, request, TIMEOUT_MILLIS), TIMEOUT_MILLIS);
   }
 
   private void sendFraud(String name, long labelTime, boolean isAlias) {

@@ -392,6 +392,26 @@ class ErasureTest {
     assertThat(listFilesAtErasureDeadline("1h", this::loseJoinPartitions)).isEmpty();
   }
 
+  /** A joiner trains while no trainer is up. */
+  @Test
+  void lostRangesReachEveryNodeThatMayTrain() {
+    fixture = new TrainingFixture(3, 9, CONFIG_YAML);
+    fixture.simulator.runForMillis(15_000);
+    for (String nodeId : fixture.getNodeIds(Role.JOINER)) {
+      fixture.simulator.getMachine(nodeId).kill();
+      fixture.simulator.getMachine(nodeId).getDisk().wipe("join/");
+    }
+    fixture.getNodeIds(Role.JOINER).forEach(fixture.cluster::start);
+    declareDataLost();
+    fixture.simulator.runForMillis(1000);
+
+    assertThat(
+            List.of(Role.TRAINER, Role.JOINER).stream()
+                .flatMap(role -> fixture.getNodeIds(role).stream()))
+        .allMatch(
+            nodeId -> fixture.cluster.getNode(nodeId).state().get(StateKeys.LOST_RANGES) != null);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void lostRangesArePublishedOnlyAfterTheUpgrade(boolean isFinalized) {

@@ -13,8 +13,10 @@ import labeljoin.core.cut.Expiry;
 import labeljoin.core.cut.SourceProgress;
 import labeljoin.core.record.PredictionRecord;
 import labeljoin.join.store.partition.PartitionStore;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One minute of wall time is 6 days here, so an attempt is late after 60 days. */
 class HeldClockAttemptTest {
@@ -79,5 +81,39 @@ class HeldClockAttemptTest {
 
     assertThat(fixture.readExamples(0).getFirst().record())
         .isEqualTo((isCarried ? attempt : first).encode());
+  }
+
+  /** The attempt precedes the first record in a cut that follows an outage of 100 days. */
+  @ParameterizedTest
+  @CsvSource({"59, true", "62, false", ", true"})
+  void onlyAKnownTimeShowsThatARecordWasALateAttempt(Integer attemptDay, boolean isCarried) {
+    PredictionRecord first = fixture.createRecord("pay", ORIGIN, 0, 1);
+    PredictionRecord attempt = fixture.createRecord("pay", ORIGIN, 1, 2);
+    fixture.applyCut(List.of());
+    fixture.setTime(ORIGIN + 100 * DAY);
+    fixture.applyCut(
+        List.of(
+            new StoreFixture.ScoredRecord(
+                attempt, attemptDay == null ? Long.MAX_VALUE : ORIGIN + attemptDay * DAY),
+            new StoreFixture.ScoredRecord(first, ORIGIN)));
+
+    assertThat(fixture.readExamples(0).getFirst().record())
+        .isEqualTo((isCarried ? attempt : first).encode());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "core3-6: only a row's first record has a stored time",
+      withExceptions = AssertionError.class)
+  void noneOfTwoLateAttemptsIsCarried() {
+    PredictionRecord first = fixture.createRecord("pay", ORIGIN, 0, 1);
+    fixture.setTime(ORIGIN + 100 * DAY);
+    fixture.applyCut(
+        List.of(
+            new StoreFixture.ScoredRecord(fixture.createRecord("pay", ORIGIN, 1, 2), fixture.time),
+            new StoreFixture.ScoredRecord(fixture.createRecord("pay", ORIGIN, 2, 3), fixture.time),
+            new StoreFixture.ScoredRecord(first, ORIGIN)));
+
+    assertThat(fixture.readExamples(0).getFirst().record()).isEqualTo(first.encode());
   }
 }

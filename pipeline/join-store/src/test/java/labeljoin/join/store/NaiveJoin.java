@@ -48,6 +48,7 @@ final class NaiveJoin {
     long flaggedCut = Long.MAX_VALUE;
     boolean wasLabeled;
     long firstScoredTime;
+    long firstCutTime;
 
     Payment(String requestId) {
       this.requestId = requestId;
@@ -98,7 +99,7 @@ final class NaiveJoin {
   private final Map<Alias, AliasConflict> conflicts = new HashMap<>();
 
   /** The events of the current cut whose alias is known. */
-  private final List<LabelEvent> resolved = new ArrayList<>();
+  private final List<Arrival> resolved = new ArrayList<>();
 
   /** Events that were held under an alias, each with the cut that resolved it. */
   private final List<Arrival> forwarded = new ArrayList<>();
@@ -164,13 +165,17 @@ final class NaiveJoin {
       } else if (entry instanceof Alias alias) {
         applyAlias(alias);
       } else {
-        applyLabel((LabelEvent) entry);
+        applyLabel((LabelEvent) entry, false);
       }
     }
     resolved.sort(
-        Comparator.comparingInt(event -> HashRange.getSlot(hasher.hashAlias(event.requestId()))));
-    for (LabelEvent event : resolved) {
-      applyLabel(event.withName(requestIdsByAlias.get(event.requestId()), false));
+        Comparator.comparingInt(
+            arrival -> HashRange.getSlot(hasher.hashAlias(arrival.event.requestId()))));
+    for (Arrival arrival : resolved) {
+      LabelEvent event = arrival.event;
+      applyLabel(
+          event.withName(requestIdsByAlias.get(event.requestId()), false),
+          arrival.cut < cut.number() && !isWithinRetention(event.labelTime()));
     }
     resolved.clear();
     Map<String, Long> fraudCounts = new TreeMap<>();
@@ -406,7 +411,13 @@ final class NaiveJoin {
                     Math.abs(payment.getTime() - record.eventTime) <= config.dedupeWindowMillis())
             .sorted(Comparator.comparingLong(Payment::getTime))
             .toList();
-    if (!fitting.isEmpty()) {
+    if (!fitting.isEmpty() && precedesLateRecord(fitting, logged, scoredTime)) {
+      List<Logged> records = fitting.getFirst().records;
+      records.set(0, new Logged(logged.cut, logged.eventTime, -1, records.getFirst().bytes));
+      records.add(logged);
+      fitting.getFirst().firstScoredTime = scoredTime;
+      return;
+    } else if (!fitting.isEmpty()) {
       boolean carried = isLive(fitting.getFirst().getTime());
       boolean isLate =
           scoredTime
@@ -433,6 +444,7 @@ final class NaiveJoin {
     }
     Payment payment = new Payment(record.getRequestId());
     payment.records.add(logged);
+    payment.firstCutTime = summary.time();
     payment.firstScoredTime =
         isFinalized() && scoredTime != Times.NONE ? scoredTime : summary.time();
     payments.add(payment);
@@ -440,6 +452,22 @@ final class NaiveJoin {
     if (isLive(record.eventTime)) {
       claimLabels(payment);
     }
+  }
+
+  private boolean precedesLateRecord(List<Payment> fitting, Logged logged, long scoredTime) {
+    Payment payment = fitting.getFirst();
+    return isFinalized()
+        && scoredTime != Times.NONE
+        && payment.records.size() == 1
+        && payment.records.getFirst().cut == logged.cut
+        && payment.getTime() == logged.eventTime
+        && isLive(logged.eventTime)
+        && Math.max(scoredTime, logged.eventTime - StoreFixture.MINUTE)
+                + config.dedupeWindowMillis()
+            < payment.firstScoredTime
+        && fitting.stream()
+            .flatMap(other -> other.records.stream())
+            .noneMatch(other -> Arrays.equals(other.bytes, logged.bytes));
   }
 
   private void claimLabels(Payment payment) {
@@ -525,15 +553,24 @@ final class NaiveJoin {
           && arrival.event.requestId().equals(alias.name())
           && isClaimable(arrival, getExpiryTime() - getMaxLabelLead())) {
         held.remove(arrival);
-        resolved.add(arrival.event);
+        resolved.add(arrival);
         forwarded.add(new Arrival(summary.number(), arrival.event));
       }
     }
   }
 
-  private void applyLabel(LabelEvent event) {
+  private boolean wasUnmatchedBefore(LabelEvent event, Payment payment) {
+    long maxDelayMillis = payment.firstCutTime - payment.firstScoredTime + 5000;
+    return event.labelTime() < payment.getTime()
+        && isLive(payment.firstCutTime)
+        && event.labelTime()
+            < retainedTimes.get((int) payment.records.getFirst().cut) - maxDelayMillis;
+  }
+
+  private void applyLabel(LabelEvent event, boolean isUnmatched) {
     Payment owner = event.aliased() ? null : findOwner(event);
-    if (owner != null && isTooEarly(event, owner)) {
+    if (owner != null
+        && (isTooEarly(event, owner) || (isUnmatched && wasUnmatchedBefore(event, owner)))) {
       owner = null;
     }
     boolean matched = owner != null;
@@ -546,7 +583,7 @@ final class NaiveJoin {
       return;
     }
     if (event.aliased() && requestIdsByAlias.containsKey(event.requestId())) {
-      resolved.add(event);
+      resolved.add(new Arrival(summary.number(), event));
       return;
     }
     Arrival arrival = new Arrival(summary.number(), event);

@@ -16,13 +16,17 @@ import labeljoin.core.runtime.EventLoop;
  * the term's loop.
  *
  * <p>It has two generations. The older one is dropped by a flush that starts at least {@link
- * #CLAIM_MILLIS} after its last claim.
+ * #CLAIM_MILLIS} after its last claim. While flushes fail, as they do without one replica group,
+ * only a conflict waits, and briefly: the cuts still take the other groups' entries.
  */
 final class AliasClaims {
   /** What must precede the logging of a batch. The name is sent. */
   enum Outcome {
     FREE,
-    /** The table lacks some claims, since it is new or full. */
+    /**
+     * The table lacks some claims, since it is new or full. Or a conflict's flush is likely to
+     * fail.
+     */
     UNKNOWN,
     CONFLICT
   }
@@ -62,6 +66,7 @@ final class AliasClaims {
   private Generation newer = new Generation();
   private long rotationMillis;
   private boolean isFlushing;
+  private boolean hasFlushFailed;
 
   AliasClaims(EventLoop loop, Clock clock, Supplier<CompletableFuture<?>> flush) {
     this.loop = loop;
@@ -78,7 +83,10 @@ final class AliasClaims {
       loop.onComplete(
           ServiceException.captureFailure(() -> flush.get().thenApply(_ -> true)),
           _ -> rotateGenerations(),
-          _ -> isFlushing = false);
+          _ -> {
+            isFlushing = false;
+            hasFlushFailed = true;
+          });
     }
     return new Reply(request.batches.stream().map(this::claimBatch).toList());
   }
@@ -98,6 +106,9 @@ final class AliasClaims {
         newer.isComplete = false;
       }
     }
+    if (hasFlushFailed) {
+      return outcome == Outcome.CONFLICT ? Outcome.UNKNOWN : Outcome.FREE;
+    }
     return outcome;
   }
 
@@ -106,5 +117,6 @@ final class AliasClaims {
     newer = new Generation();
     rotationMillis = clock.getMonotonicMillis();
     isFlushing = false;
+    hasFlushFailed = false;
   }
 }

@@ -18,8 +18,8 @@ import labeljoin.core.runtime.NodeContext;
 
 /**
  * Logs a scorer's aliases in a later cut than any acknowledged one that they conflict with, by the
- * controller's {@link AliasClaims}. Without a controller it logs them at once, so that aliases need
- * only the log. Thread-safe.
+ * controller's {@link AliasClaims}. Without a controller it logs them at once, and without a flush
+ * after its timeout, so that aliases need only the log. Thread-safe.
  */
 public final class AliasSequencer {
   /** It exceeds the longest interval between two cuts. */
@@ -46,7 +46,7 @@ public final class AliasSequencer {
     hasher = new IdHasher(context.getCluster().idHashKey());
   }
 
-  /** Runs {@code append}, which logs {@code aliases}. It fails if a conflict's flush does. */
+  /** Runs {@code append}, which logs {@code aliases}. */
   public CompletableFuture<?> appendInOrder(
       List<Alias> aliases, Supplier<CompletableFuture<?>> append) {
     if (aliases.isEmpty() || state.getProtocolVersion() < ProtocolVersions.RELEASE_0_4_1) {
@@ -71,16 +71,16 @@ public final class AliasSequencer {
   private CompletableFuture<Boolean> flushUnlessFree(Outcome outcome) {
     return switch (outcome) {
       case FREE -> CompletableFuture.completedFuture(true);
-      case UNKNOWN -> flushCut(CALL_TIMEOUT_MILLIS).exceptionally(_ -> false);
+      case UNKNOWN -> flushCut(CALL_TIMEOUT_MILLIS);
       case CONFLICT -> flushCut(CutLoop.FLUSH_TIMEOUT_MILLIS);
     };
   }
 
-  /** It does not wait for the join. */
+  /** Completes with whether the flush succeeded. It does not wait for the join. */
   private CompletableFuture<Boolean> flushCut(long timeoutMillis) {
     return state
         .callController(CutService.FLUSH, Endpoint.Empty.INSTANCE, timeoutMillis, loop)
-        .thenApply(_ -> true);
+        .handle((_, failure) -> failure == null);
   }
 
   private CompletableFuture<Outcome> claimAliases(long[] hashes) {

@@ -68,6 +68,22 @@ class AliasClaimsTest {
     assertThat(claimBatch(-3, 1)).isEqualTo(Outcome.FREE);
   }
 
+  @Test
+  void whileFlushesFailOnlyAConflictWaitsAndOnlyBriefly() {
+    claimBatch(-1, 1);
+    claimBatch(LongStream.range(0, 2L * AliasClaims.MAX_CLAIM_COUNT).toArray());
+    simulator.runForMillis(AliasClaims.CLAIM_MILLIS + 1);
+    claimBatch();
+    flush.completeExceptionally(ServiceException.unavailable("no cut"));
+    simulator.runForMillis(1);
+
+    assertThat(claimBatch(-2, 1)).isEqualTo(Outcome.FREE);
+    assertThat(claimBatch(-1, 2)).isEqualTo(Outcome.UNKNOWN);
+    rotateGenerations();
+    assertThat(claimBatch(-2, 1)).isEqualTo(Outcome.UNKNOWN);
+    assertThat(claimBatch(-1, 2)).isEqualTo(Outcome.CONFLICT);
+  }
+
   private void rotateGenerations() {
     simulator.runForMillis(AliasClaims.CLAIM_MILLIS + 1);
     claimBatch();

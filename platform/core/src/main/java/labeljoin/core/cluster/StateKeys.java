@@ -94,9 +94,13 @@ public final class StateKeys {
    */
   public static final StateKey<Long> ERASURE_CUT = new StateKey<>("erasure-cut", Long.class, false);
 
-  /** Absent until the join has lost predictions. Published by {@code join}. */
+  /**
+   * Absent until the join has lost predictions. Published by {@code join}, for every node that may
+   * train.
+   */
   public static final StateKey<LostRange.History> LOST_RANGES =
-      new StateKey<>("lost-ranges", LostRange.History.class, false).withReceiverRoles(Role.TRAINER);
+      new StateKey<>("lost-ranges", LostRange.History.class, false)
+          .withReceiverRoles(Role.TRAINER, Role.JOINER);
 
   /** Absent until the first erasure after {@code upgrade finalize}. Published by {@code node}. */
   public static final StateKey<RecentErasures> RECENT_ERASURES =

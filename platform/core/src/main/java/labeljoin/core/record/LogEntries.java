@@ -49,6 +49,12 @@ public final class LogEntries {
   /** The body is a request id (u8 length, UTF-8) to erase. The entry goes to every partition. */
   public static final int ERASURE = 8;
 
+  /**
+   * A {@link #LABEL} that was unmatched when its alias arrived. Only the join's outboxes have it,
+   * from {@code ProtocolVersions.RELEASE_0_4_1} on.
+   */
+  public static final int UNMATCHED_LABEL = 9;
+
   private LogEntries() {}
 
   /** Returns one {@link #PADDING} entry of {@code length} bytes, header included. */
@@ -70,6 +76,12 @@ public final class LogEntries {
         event.aliased()
             ? beginEntry(writer, ALIASED_LABEL, hasher.hashAlias(event.requestId()))
             : beginEntry(writer, LABEL, hasher.hash(event.requestId()));
+    event.encode(writer);
+    finishEntry(writer, offset);
+  }
+
+  public static void writeUnmatchedLabel(ByteWriter writer, IdHasher hasher, LabelEvent event) {
+    int offset = beginEntry(writer, UNMATCHED_LABEL, hasher.hash(event.requestId()));
     event.encode(writer);
     finishEntry(writer, offset);
   }

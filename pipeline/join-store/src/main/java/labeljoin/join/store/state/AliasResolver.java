@@ -51,7 +51,12 @@ final class AliasResolver {
             if (erased) {
               state.erasures.schedulePurge(cut, state.directory.getTime());
             } else {
-              forwardEvent(aliasHash, held.event(), alias.requestId());
+              forwardEvent(
+                  aliasHash,
+                  held.event(),
+                  alias.requestId(),
+                  held.arrivalCut() != cut
+                      && held.event().labelTime() < state.expiry.getRetainedTime(cut));
             }
           });
     }
@@ -66,11 +71,12 @@ final class AliasResolver {
       state.held.holdEvent(aliasHash, event, cut);
       updater.recordHeldEvent(aliasHash, event);
     } else {
-      forwardEvent(aliasHash, event, requestId);
+      forwardEvent(aliasHash, event, requestId, /* isUnmatched= */ false);
     }
   }
 
-  private void forwardEvent(long aliasHash, LabelEvent event, String requestId) {
-    state.outbox.addEvent(cut, aliasHash, event.withName(requestId, false));
+  private void forwardEvent(
+      long aliasHash, LabelEvent event, String requestId, boolean isUnmatched) {
+    state.outbox.addEvent(cut, aliasHash, event.withName(requestId, false), isUnmatched);
   }
 }

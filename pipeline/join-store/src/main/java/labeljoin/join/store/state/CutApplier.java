@@ -213,12 +213,13 @@ public final class CutApplier {
     }
     int bodyOffset = position + LogEntries.HEADER_BYTES;
     try {
-      if (LogEntries.getKind(entries, position) == LogEntries.LABEL) {
+      int kind = LogEntries.getKind(entries, position);
+      if (kind == LogEntries.LABEL || kind == LogEntries.UNMATCHED_LABEL) {
         findCandidate(
             LabelEvent.decode(LogEntries.readBody(entries, position)),
             RecordFields.copyId(entries, bodyOffset),
             idHash);
-      } else if (LogEntries.getKind(entries, position) == LogEntries.ERASURE) {
+      } else if (kind == LogEntries.ERASURE) {
         state.finder.findRowKeys(idHash, RecordFields.copyId(entries, bodyOffset), expiryTime);
       } else {
         findAttemptedRows(entries, bodyOffset, idHash);
@@ -261,11 +262,12 @@ public final class CutApplier {
         long scoredTime = ByteReader.getLong(entries, bodyOffset + recordLength);
         applyRecord(entries, bodyOffset, recordLength, idHash, scoredTime);
       }
-      case LogEntries.LABEL ->
+      case LogEntries.LABEL, LogEntries.UNMATCHED_LABEL ->
           applyLabel(
               LabelEvent.decode(LogEntries.readBody(entries, position)),
               RecordFields.copyId(entries, bodyOffset),
-              idHash);
+              idHash,
+              kind == LogEntries.UNMATCHED_LABEL);
       case LogEntries.ALIAS ->
           aliasResolver.applyAlias(Alias.decode(LogEntries.readBody(entries, position)), idHash);
       case LogEntries.ALIASED_LABEL ->
@@ -324,10 +326,7 @@ public final class CutApplier {
     }
     List<Row> attemptedRows = findAttemptedRows(array, offset, idHash);
     if (!attemptedRows.isEmpty()) {
-      applyAttempt(
-          attemptedRows,
-          Arrays.copyOfRange(array, offset, offset + length),
-          estimateScoredTime(scoredTime));
+      applyAttempt(attemptedRows, Arrays.copyOfRange(array, offset, offset + length), scoredTime);
       return;
     }
     long eventTime = RecordFields.getEventTime(array, offset);
@@ -341,7 +340,7 @@ public final class CutApplier {
     }
     if (usesScoredTimes) {
       long delayMillis = scoredTime == Times.NONE ? 0 : clockTime - Math.min(scoredTime, clockTime);
-      state.recordDelays.addRow(rowId, cut, clockTime, delayMillis);
+      state.recordDelays.addRow(rowId, cut, clockTime, delayMillis, scoredTime != Long.MAX_VALUE);
     }
     if (!otherUses.isEmpty()) {
       moveLabels(new Row(rowId, idHash, eventTime, cut), otherUses);
@@ -387,8 +386,41 @@ public final class CutApplier {
     boolean live = row.eventTime() >= expiryTime;
     if ((live || (!legacy && RecordFields.getEventTime(record, 0) >= expiryTime))
         && rows.stream().noneMatch(other -> hasRecord(other, record))) {
-      updater.addAttempt(row, record, !live || scoredTime > getArrivalTime(row) + maxAttemptDelay);
+      if (live && showsThatRowIsLate(row, record, scoredTime)) {
+        state.recordDelays.replaceDelay(row, clockTime, clockTime - scoredTime);
+        updater.replaceLateRecord(row, record);
+      } else {
+        updater.addAttempt(
+            row,
+            record,
+            !live || estimateScoredTime(scoredTime) > getArrivalTime(row) + maxAttemptDelay);
+      }
     }
+  }
+
+  /**
+   * A cut orders its records by stream, so after an outage a late attempt may precede the first
+   * record. Only a row's first record has a stored time, so that must be its only one.
+   */
+  private boolean showsThatRowIsLate(Row row, byte[] record, long scoredTime) {
+    if (!usesScoredTimes
+        || row.arrivalCut() != cut
+        || scoredTime == Times.NONE
+        || scoredTime >= clockTime - maxAttemptDelay
+        || RecordFields.getEventTime(record, 0) != row.eventTime()
+        || !state.recordDelays.precedesFirstRecord(
+            row,
+            clockTime - Math.max(scoredTime, row.eventTime() - maxRecordLead) - maxAttemptDelay)) {
+      return false;
+    }
+    boolean[] hasAttempt = {false};
+    state.deltas.visitAttempts(
+        row,
+        _ -> {
+          hasAttempt[0] = true;
+          return false;
+        });
+    return !hasAttempt[0];
   }
 
   private List<Row> findAttemptedRows(byte[] array, int offset, long idHash) {
@@ -433,7 +465,7 @@ public final class CutApplier {
                     && Arrays.equals(record, state.attempts.readRecord(attempt)));
   }
 
-  private void applyLabel(LabelEvent event, byte[] requestId, long idHash) {
+  private void applyLabel(LabelEvent event, byte[] requestId, long idHash, boolean isUnmatched) {
     if (state.erasures.isErased(idHash)) {
       return;
     }
@@ -445,6 +477,9 @@ public final class CutApplier {
             : early && event.labelTime() < findMinLabelTime(owner))) {
       owner = null;
     }
+    if (owner != null && early && isUnmatched && wasUnmatchedBefore(event, owner)) {
+      owner = null;
+    }
     if ((owner == null || early) && state.held.containsEvent(idHash, event)) {
       return;
     }
@@ -454,6 +489,15 @@ public final class CutApplier {
     } else {
       updater.addLabel(owner, state.deltas.loadPrediction(owner, cut), event, cut, true);
     }
+  }
+
+  /** Returns whether {@code event} had certainly passed the retention when the row was scored. */
+  private boolean wasUnmatchedBefore(LabelEvent event, Row row) {
+    return row.arrivalCut() >= state.cuts.getFirstCut()
+        && state.cuts.getClockTime(row.arrivalCut()) >= expiryTime
+        && event.labelTime()
+            < state.expiry.getRetainedTime(row.arrivalCut())
+                - state.recordDelays.findMaxDelayMillis(row);
   }
 
   /** Returns the only prediction to which the event may belong. */

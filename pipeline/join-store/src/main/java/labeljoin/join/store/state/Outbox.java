@@ -78,12 +78,16 @@ public final class Outbox {
     byteCounts.trim();
   }
 
-  void addEvent(long cut, long aliasHash, LabelEvent event) {
+  void addEvent(long cut, long aliasHash, LabelEvent event, boolean isUnmatched) {
     if (cut <= sealedCut) {
       throw new IllegalStateException("the outbox of cut " + cut + " is sealed");
     }
     entry.truncate(0);
-    LogEntries.writeLabel(entry, options.hasher(), event);
+    if (isUnmatched) {
+      LogEntries.writeUnmatchedLabel(entry, options.hasher(), event);
+    } else {
+      LogEntries.writeLabel(entry, options.hasher(), event);
+    }
     int slot = HashRange.getSlot(aliasHash);
     long chunkNumber =
         Math.min(byteCounts.addTo(slot, entry.getSize()) / CHUNK_BYTES, MAX_CHUNK_NUMBER);

@@ -90,6 +90,16 @@ final class PredictionUpdater {
     }
   }
 
+  /**
+   * Makes the examples carry {@code record}. Call it in the row's own cut, which has emitted none.
+   */
+  void replaceLateRecord(Row row, byte[] record) {
+    state.deltas.addAttempt(
+        row,
+        state.deltas.loadPrediction(row, cut),
+        state.attempts.addRecord(row, record, cut, /* highest= */ true));
+  }
+
   /** Returns by how many sends {@code second} follows {@code first}, or 0 in different calls. */
   private static int computeResendDistance(byte[] first, byte[] second) {
     int firstSendId = PredictionRecord.readSendId(first);
