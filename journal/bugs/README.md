@@ -79,6 +79,7 @@ By ID. The sections after this one have the earlier releases' bugs.
 - [feeds-7: a backlog of refused messages made the Kafka connector repeat one poll](0.4.1/feeds-7-refused-messages-repeat-a-poll.md)
 - [feeds-8: one payment with an unknown feature failed the others of its batch](0.4.1/feeds-8-lost-feature-fails-other-payments.md)
 - [feeds-9: `examples export` hung while one scorer was paused](0.4.1/feeds-9-export-hangs-on-a-paused-scorer.md)
+- [full-1: with tens of thousands of large keys, most replies lack values (open)](0.4.1/full-1-many-large-keys-lack-values.md)
 - [gate-18: the factor for a faulty source also raised a merchant that it omits (partly open)](0.4.1/gate-18-factor-raises-an-omitted-merchant.md)
 - [gate-19: irregular batches of the only source scaled a right model by up to 16](0.4.1/gate-19-batches-move-the-level.md)
 - [gate-20: a loss of labels just after `models resume --real` was followed](0.4.1/gate-20-loss-after-a-real-change.md)

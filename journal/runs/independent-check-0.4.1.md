@@ -156,6 +156,7 @@ Model testers who wrote none of the code had 45 to 55 minutes each. A restart of
 | 9513321e | Operators' procedures | operator2-1 to operator2-5 |
 | ad50a405 | The core, and the clients' record against the promises | core4-1 to core4-4 |
 | ad50a405 | Clients, connectors, backups and upgrades | tools-1 to tools-5 |
+| ad50a405 | [The network workload at full size](#the-network-workload-at-full-size) | full-1 |
 
 **The record held** in five runs with about 90,000 acknowledged scores, on five coordinators and six scorers, with `--log-dir`, wiped and older directories, and splits under faults. It covered the promises of durability, versions, labels, watermarks, aliases, aggregates, policies, erasure and
 configuration changes, but not latency, learning, connectors, backups or cold storage. The tester corrected its checker twice, for `date_only` and for gaps of the change feed.
@@ -168,3 +169,32 @@ configuration changes, but not latency, learning, connectors, backups or cold st
 - After `features retire --immediately` of an aggregate's input, a live `max` is still computed, but an import logs it as missing. Seen once.
 - Nodes of 0.4.0 on a restore of a finalized backup answer 503 instead of exiting. Seen once.
 - Not run: backups during splits, the Java client across a restore, Kafka connectors during the rolling upgrade, and mixed releases on nine nodes.
+
+### The network workload at full size
+
+Each row is one run of `bench --workload network` at ad50a405, with three nodes and the caller on an otherwise idle VM of 32 vCPUs. **All nine passed their audits, and no request failed.** "Missing" counts the measured replies that lacked an aggregate.
+Runs 4 to 9 used `--audit-examples 3000000`, with which the audit still reads every live record. It cannot check a missing value, so runs 2 to 5 checked fewer aggregates.
+
+| # | Variant | Cards × past payments | Rate; seconds | Seed | Audit (aggregates checked) | Failed | Missing | On time, % | p99, ms |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | n2 killed and wiped | 20M × 4 | 80,000; 150 | 9101 | passed (15.7M) | 0 | 0 | 90.1 | 74 |
+| 2 | Twice the rate, n2 paused | 20M × 4 | 160,000; 45 | 9102 | passed (2.9M) | 0 | 5,740,038 (79.7%) | 0.28 | 227 |
+| 3 | Cards cross 256 rows, n1 killed | 150,000 × 230 | 80,000; 60 | 9103 | passed (8.1M) | 0 | 3,615,839 (75.3%) | 0.11 | 268 |
+| 4 | All cards large, no fault | 60,000 × 300 | 80,000; 30 | 9104 | passed (4.4M) | 0 | 1,818,655 (75.8%) | 0.12 | 250 |
+| 5 | 8 to 11 GB of available memory for 24 GB of copies, n2 killed | 20M × 4 | 80,000; 60 | 9105 | passed (1.9M) | 0 | 4,214,008 (87.8%) | 0.04 | 193 |
+| 6 | n2 killed and wiped | 20M × 4 | 20,000; 330 | 9106 | passed (13.3M) | 0 | 0 | 94.1 | 30 |
+| 7 | Control of run 4 | 60,000 × 20 | 80,000; 30 | 9104 | passed (17.2M) | 0 | 94,229 (3.9%), all in the last 10 s | 82.8 | 212 |
+| 8 | Few hot keys, n2 paused | 1,000 × 100 | 80,000; 45 | 9107 | passed (9.5M) | 0 | 6,598 (0.18%), all in seconds 20 to 29 | 97.1 | 39 |
+| 9 | Run 4 at half the rate | 60,000 × 300 | 40,000; 30 | 9108 | passed (18.3M) | 0 | 19,038 (1.6%) | 70.7 | 135 |
+
+Runs 3 and 4 show [full-1](../bugs/0.4.1/full-1-many-large-keys-lack-values.md), which is open. Run 3 lacked 40 to 60% before its kill. The other runs leave these leads:
+
+- **A rebuild at the full rate was not seen to end.** The wiped copy of run 1 was still unsynced when the run ended, 190 s later. At 20,000/s it was in sync after 107 to 137 s.
+- **At twice the rate** (aggregates-5), the join's lag grew from 6 to 12 s, and one copy was still 78 cuts behind 42 s after the load.
+- **State beyond the page cache** (aggregates-8) lacked values before the kill too.
+- **One zone's failure should make no value missing.** Run 8's pause began at second 15, and a rolling restart on three shared cores lacked 3.8%. Both resemble aggregates-7, and neither was repeated.
+- **Values are missing when traffic starts.** Run 1 had 179,000 unanswered reads in the first 9 s of its warm-up, which `bench` does not report. Runs 7 to 9 had 94,000 to 238,000.
+- **Run 7's last 10 s** are unexplained. Its devices were probably nearing 256 rows.
+
+Ten smaller runs on three shared cores passed their audits too: a kill, a pause, a wipe, a rolling restart, HTTP, unary gRPC, 20 hot cards, and keys that cross 256 rows. Requests failed only in the two that overloaded those cores: 39,071 at 12,000/s, and 13,327 at 8,000/s.
+Release 0.4.0 failed one audit of three there, with 23 wrong aggregates of large keys (`--cards 12000 --past-payments 280 --rate 1500 --seed 2`), and ad50a405 passed with the same options. The cause was not diagnosed, and may be the fixed network-1.
