@@ -7,6 +7,9 @@ A prototype showed that one delay curve is not enough either: a better challenge
 
 ## The estimator
 
+Release 0.4.1 replaced the strata's pooling, the fit of the weights and the correction of closed days: see [workflow-1](../bugs/0.4.1/workflow-1-intervals-miss-recent-payments.md),
+[estimate-1](../bugs/0.4.1/estimate-1-delay-depends-on-the-risk.md) and [quality-3](../bugs/0.4.1/quality-3-closed-days-bias-the-fraud-rate.md). This section and the next describe 0.4.0.
+
 A reported fraud gets a pseudo-label, its maturity weight over its chance of approval. Every figure is a sum of `coefficient * label`, or a smooth function of such sums.
 
 | Question | Options | Choice |
@@ -58,29 +61,58 @@ The intervals do not include the remaining bias.
 
 The trainer's scan keeps every fraud and 1/16 of the rest, so its work grows with the period. It also omits payments that have no example yet, and knows labels only by window.
 The report has its own scan. Each partition counts the rows of the overlapping blocks from their extents, and then reads blocks at regular intervals of rows. So the reader needs no count, and each row carries its weight.
-Regular intervals keep `payment_count` within a block for each partition; a random choice of 2,000 blocks would be 2% off. The intervals treat the sampled rows as independent, which understates the error of a burst that fills single blocks.
+Regular intervals keep the sum of the weights within a block for each partition; a random choice of 2,000 blocks would be 2% off. The intervals treat the sampled rows as independent, which understates the error of a burst that fills single blocks.
 
 With a model of 500 trees, half of the stack samples of a 20 s report were in scoring single records, so records are now scored in batches of 64. Reports took 19.6 to 21.6 s before, and 13.3 to 29.9 s after, on a VM
 whose host took a varying share of the CPU. The two were not timed alternately, so the gain is not established. Three of the five latency runs [below](#coverage-and-cost) are from before that change.
 
 ## Coverage and cost
 
-These simulations have 2.3% fraud, of which a tenth more is reversed, and declines from a score of 0.2. The challenger is better at fraud that is reported after weeks. The first row and the last three have 200 seeds and the others 60, each with 42 to 54 figures of two models and a segment.
-Unless it says otherwise, there are 8,000 payments a day, 90 days of history and 5% exploration, and the period is 1 to 8 days old.
+The first seven simulations have 2.3% fraud, of which a tenth more is reversed, and declines from a score of 0.2. The challenger is better at fraud that is reported after weeks.
+Unless it says otherwise, there are 8,000 payments a day, 90 days of history and 5% exploration, and the period is 1 to 8 days old. The others are `ChangingCohort`'s: a change and its age in days, the delays, the period's days and the explored share.
 
-| Scenario | Coverage of the 95% intervals: lowest, mean | Seeds in which the challenger has the lower log loss |
-|---|---|---|
-| As above | 91%, 98.1% | 200 |
-| The last 30 days, sampled 1 in 8 | 92%, 97.4% | 60 |
-| 1% exploration | 95%, 98.7% | 60 |
-| 1,000 payments a day | 98%, 99.7% | 56 |
-| Declines without a policy, against the approved payments | 93%, 98.2% | 200 |
-| A cluster of 30 days | 98%, 99.7% | 200 |
-| A cluster of 8 days | 99%, 99.9% | The gains are null, since none of its extra fraud has been reported |
+Each has 200 seeds, which were chosen after the last change, and up to 54 figures of two models and a segment, from the highest 0.5% of the scores on. The estimator of 0.4.0 ran on 14 of them, for lack of time.
+On those without a change, as many figures are null as before.
+
+| Scenario | Coverage before: lowest figure, mean | Now | Null figures now | Median width, over that before |
+|---|---|---|---|---|
+| 1,000 payments a day | 97%, 99.2% | 93.5%, 99.0% | 2% | 1.03 |
+| 1 to 8 days old, 5% explored | 93.5%, 98.4% | 95.5%, 98.7% | 0% | 0.98 |
+| A cluster of 8 days | 99%, 99.9% | 98.5%, 99.9% | 7% | 0.98 |
+| A cluster of 30 days |  | 97%, 99.5% | 0% |  |
+| The last 30 days, sampled |  | 95.5%, 98.1% | 0% |  |
+| 1% explored | 96.5%, 99.3% | 97%, 99.5% | 1% | 0.96 |
+| Declines without a policy | 93.5%, 97.5% | 95.5%, 97.8% | 30% | 1.03 |
+| `NONE 0 BY_MERCHANT 21 1.0` |  | 93.5%, 98.6% | 0% |  |
+| `NONE 0 CHARGEBACKS 30 1.0` | 96.5%, 98.2% | 92.5%, 97.3% | 0% | 1.88 |
+| `NONE 0 CLOSED_WEEKEND 7 1.0` | 37.5%, 85.6% | 97.5%, 99.7% | 0% | 1.41 |
+| `NONE 0 INTERACTION 14 1.0` | 85.5%, 98.3% | 92.5%, 98.4% | 0% | 2.66 |
+| `NONE 0 ONE_WEEK 30 1.0` |  | 95%, 98.3% | 0% |  |
+| `NONE 0 QUICK_ABRUPT 21 1.0` | 76.5%, 94.4% | 92.5%, 98.0% | 0% | 1.64 |
+| `NONE 0 QUICK_GRADUAL 21 1.0` | 94.5%, 99.2% | 97%, 99.5% | 0% | 1.10 |
+| `NONE 0 QUICK_RISK 21 0.1` |  | 94%, 97.9% | 0% |  |
+| `NONE 0 QUICK_RISK 21 1.0` |  | 95.5%, 99.2% | 0% |  |
+| `NONE 0 SLOW_RISK 21 1.0` |  | 97%, 99.2% | 0% |  |
+| `NONE 0 SLOW_RISK 5 1.0` |  | 96.5%, 99.4% | 0% |  |
+| `NONE 0 WEEKLY_FILE 14 1.0` |  | 92.5%, 98.2% | 0% |  |
+| `ATTACK 10 CHARGEBACKS 30 1.0` |  | 90.5%, 95.9% | 0% |  |
+| `ATTACK 3 THREE_SOURCES 30 1.0` |  | 95%, 98.1% | 0% |  |
+| `BETTER_MODEL 3 THREE_SOURCES 30 1.0` |  | 98%, 99.3% | 0% |  |
+| `BETTER_MODEL 5 CHARGEBACKS 30 1.0` | 0%, 71.0% | 92.5%, 98.1% | 22% | 1.99 |
+| `FIRST_MODEL 10 CHARGEBACKS 30 1.0` |  | 92.5%, 97.0% | 0% |  |
+| `FIRST_MODEL 7 ONE_WEEK 30 1.0` | 0%, 57.0% | 96%, 98.2% | 52% | 1.34 |
+| `NEW_MERCHANT 10 CHARGEBACKS 30 1.0` | 0%, 57.4% | 92%, 96.8% | 0% | 2.22 |
+| `NEW_MERCHANT 3 THREE_SOURCES 30 1.0` | 89%, 96.5% | 95.5%, 98.4% | 0% | 1.13 |
+| `NEW_MERCHANT 4 QUICK_RISK 30 1.0` |  | 96.5%, 99.3% | 0% |  |
+| `NEW_MERCHANT 5 CHARGEBACKS 30 1.0` |  | 97.5%, 99.7% | 50% |  |
+| `RANDOM_MODEL 6 CHARGEBACKS 21 1.0` |  | 91.5%, 98.4% | 0% |  |
+| `RANDOM_MODEL 6 ONE_WEEK 21 1.0` |  | 94%, 98.8% | 0% |  |
+
+The price is the width: where all labels are slow, it has about doubled. The likely cause is that a pool of young payments now needs as little as 2% of its labels instead of 15%, which gives its frauds higher weights.
 
 ```sh
 bin/mvn -q -pl :labeljoin-model -am test-compile
-"$(bin/find-jdk)/bin/java" -cp platform/core/target/classes:pipeline/model/target/classes:pipeline/model/target/test-classes labeljoin.learning.quality.CoverageRun 5000 200
+"$(bin/find-jdk)/bin/java" -cp platform/core/target/classes:pipeline/model/target/classes:pipeline/model/target/test-classes labeljoin.learning.quality.CoverageRun 20000 200
 ```
 
 A scorer computes one report at a time, on one background thread. A further call waits up to 30 s, and then gets 503. With 40 features, the joiners read blocks of at most 8 million rows of the period and 4 million earlier ones.

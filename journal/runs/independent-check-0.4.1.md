@@ -45,7 +45,7 @@ These come from reading unless they say otherwise, and are not confirmed.
 
 ### Clients and connectors
 
-- Seen once: `payments import` logs values for an aggregate that is already retired. Rows after the retirement had none in a second trial.
+- Seen once: `payments import` logs values for an aggregate that is already retired. Rows after the retirement had none in a second trial, and earlier ones would have had them live.
 - Not run: `--window newest` takes the scorer's single slot for quality reports, and `ParquetExport` retries three times without a delay. Many parallel shards may fail.
 - Not run: a connector without `--max-lateness` on a deposed leader; transactions with `--max-lateness`, several brokers or an unclean election.
 - By reading: a mapping reads a date as UTC and has no time zone option, so east of UTC today's date can be ahead of the clock, and is rejected.
@@ -198,3 +198,7 @@ Runs 3 and 4 show [full-1](../bugs/0.4.1/full-1-many-large-keys-lack-values.md),
 
 Ten smaller runs on three shared cores passed their audits too: a kill, a pause, a wipe, a rolling restart, HTTP, unary gRPC, 20 hot cards, and keys that cross 256 rows. Requests failed only in the two that overloaded those cores: 39,071 at 12,000/s, and 13,327 at 8,000/s.
 Release 0.4.0 failed one audit of three there, with 23 wrong aggregates of large keys (`--cards 12000 --past-payments 280 --rate 1500 --seed 2`), and ad50a405 passed with the same options. The cause was not diagnosed, and may be the fixed network-1.
+
+## Other spellings of import files
+
+A model ran 77 variants of a payments CSV, 52 of a labels CSV and 42 of a labels NDJSON file through the import commands, and compared what the cluster stored. None was misread, and 67 were refused with their cause.

@@ -5,5 +5,5 @@
 - **Fix.** A tree divides the payments into classes with significantly different delays (`DelayClasses`), by features, by exploration and by a linear predictor with products of two features. Each class has its own nonparametric curve (`DelayCurve`).
   The intervals allow for a fifth more than the classes' effect. This replaces `WeightFit` and `DelayBasis`. No split reads a score, [as before](../../runs/check-of-reports.md).
 - **Rejected, by reasoning.** A lower bound of 1 on the weight repairs only the estimates that were too low.
-- **Tests.** `DelayMisfitTest` and `DelayInteractionTest`, each with a case that was expected to fail. [The coverage](../../decisions/quality-report.md#coverage-and-cost) is from `CoverageRun`.
+- **Tests.** `DelayMisfitTest` and `DelayInteractionTest`, each with a case that was expected to fail. [The coverage](../../decisions/quality-report.md#coverage-and-cost) is from `CoverageRun`. The tester's script passes on three new seeds.
 - **Cost.** A pure interaction of three features is not searched for.

@@ -8,4 +8,5 @@
 - **Rejected, by reasoning.** One half could count a shared block for both, but the halves expire and erase its rows at different times. A count without a limit would take a large cluster's report past its timeout.
 - **Tests.** `QualityReaderTest.aSampledReportHasTheExactPaymentCount`, which was expected to fail, and its case by segment; `SampleTest`, with splits, erasures, retries and cold blocks; `PredictionCountTest` for the protocol version.
   `SampleTest.aTotalReadsOnlyThePeriodsEndsAfterASplit` is expected to fail.
-- **Cost.** One more scan, or two with `by`.
+- **Cost.** One more scan, or two with `by`. Three nodes on 3 shared cores reported on 4,000,041 of 5 million payments of one feature, and every count was exact; before, the total was 3,995,891.
+  With the new estimator too, the median of four reports took 5.4 s against 4.8 s, and 7.0 s against 7.3 s by merchant. One by deciles took 10.4 s against 6.6 s. The builds ran one after the other. Cold blocks and split partitions were not timed.
