@@ -10,3 +10,10 @@
   `JoinClusterTest.repairsADiskOnWhichEveryFileIsDamaged` leaves the new file undamaged, since nothing reads it.
 - **Cost.** Up to 128 MiB on each joiner, and smaller merges below 32 GiB of free space. Release 0.4.0 ignores the file.
 - **What remains.** A program that goes on writing takes the released space too, and must give some back. A coordinator without the joiner role has no such file.
+
+## The test failed now and then
+
+- **Symptom.** It failed on several commits that had nothing to do with disks, and for 5 of 24 seeds.
+- **Cause.** The disks fill 6 s after the join has grown, when the file had half of its maximum size. The trainer's checkpoints then took the released space, and a node's join had none.
+- **Fix.** The file grows in four steps instead of eight, and all 24 seeds pass. Doubling its target alone changed nothing. The test is unchanged.
+- **Cost.** A step writes up to 32 MiB, and a join under 8 MiB has no such file. A disk that fills before the file has grown can still delay an erasure.

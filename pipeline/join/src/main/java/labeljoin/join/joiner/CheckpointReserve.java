@@ -22,7 +22,7 @@ final class CheckpointReserve {
   /** The trainer's checkpoint has the join's records uncompressed. */
   private static final int BYTES_PER_JOIN_BYTE = 4;
 
-  private static final int STEP_COUNT = 8;
+  private static final int STEP_COUNT = 4;
 
   /** A longer sync would delay those of the log. */
   private static final int MAX_UNSYNCED_BYTES = 1 << 20;
