@@ -60,6 +60,7 @@ By ID. The sections after this one have the earlier releases' bugs.
 - [check7-1, check7-2: a reply confirmed what its sender refused](0.4.1/check7-1-peers-confirm-what-they-lack.md)
 - [core4-4: a shorter retention expired a backfill that no cut had covered (partly open)](0.4.1/core4-4-shorter-retention-expires-an-uncovered-backfill.md)
 - [check7-3: expired copies served stale values without end](0.4.1/check7-3-expired-copies-serve-without-end.md)
+- [check9-4, check9-1: `declare-data-lost` emptied a node that counted as congested](0.4.1/check9-4-declaration-empties-a-congested-node.md)
 - [D4: a change feed's retry got an empty 200 for examples that had expired](0.4.1/D4-change-feed-skips-expired-examples.md)
 - [D6: a manual watermark passed a rejected Kafka message](0.4.1/D6-manual-watermark-passes-a-hold.md)
 - [D9: a merchant stayed blocked for weeks after its attack had ended (partly open)](0.4.1/D9-ended-attack-stays-blocked.md)

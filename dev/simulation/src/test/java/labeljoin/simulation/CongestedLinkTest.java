@@ -2,12 +2,15 @@ package labeljoin.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.BiPredicate;
+import labeljoin.control.ClusterAgent;
 import labeljoin.core.cluster.Membership;
 import labeljoin.core.cluster.ProtocolVersions;
 import labeljoin.core.format.Envelope;
 import labeljoin.core.runtime.Endpoint;
+import labeljoin.testkit.SimulatedMachine;
 import labeljoin.testkit.Simulator;
 import labeljoin.testkit.TestClusters;
 import org.junit.jupiter.api.Test;
@@ -75,6 +78,36 @@ class CongestedLinkTest {
     scenario.simulator.runForMillis(20_000);
 
     assertThat(getMembership(scenario).findMember("n3").orElseThrow().up()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 4000", "2, 5300", "3, 8000", "4, 8700"})
+  void theEndOfAnOutageIsNoCongestion(long seed, long outageMillis) {
+    Scenario scenario = new Scenario(seed, 3);
+    List<SimulatedMachine> others = scenario.listMachines(node -> !node.id().equals("n1"));
+    others.forEach(machine -> machine.setPaused(true));
+    scenario.simulator.runForMillis(outageMillis);
+    others.forEach(machine -> machine.setPaused(false));
+
+    assertThat(
+            scenario.simulator.runUntil(
+                ((ClusterAgent) scenario.cluster.getNode("n1").state())::isLinkCongested, 15_000))
+        .isFalse();
+  }
+
+  @Test
+  void noDataIsDeclaredLostWhileACongestedNodeMayHoldIt() {
+    Scenario scenario = new Scenario(6, 3);
+    dropData(
+        scenario.simulator,
+        (senderId, receiverId) -> senderId.equals("n3") || receiverId.equals("n3"));
+    scenario.simulator.waitUntil("n3 is down", () -> countDownNodes(scenario) == 1, 15_000);
+    scenario.simulator.runForMillis(10_000);
+
+    var losses = scenario.cluster.call("n1", 20_000, scorer -> scorer.admin().declareDataLost());
+    scenario.simulator.waitUntil("the command ends", losses::isDone, 25_000);
+
+    assertThat(losses.exceptionNow()).hasMessageContaining("node n3 runs");
   }
 
   @Test

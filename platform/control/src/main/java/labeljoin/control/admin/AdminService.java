@@ -226,14 +226,18 @@ public final class AdminService {
           lastDeclaration.set(
               Objects.requireNonNull(lastDeclaration.get())
                   .handle((_, _) -> true)
-                  .thenComposeAsync(_ -> declareDataLost(term, guard, modules), term.getLoop()));
+                  .thenComposeAsync(
+                      _ -> declareDataLost(term, guard, members, modules), term.getLoop()));
           return Objects.requireNonNull(lastDeclaration.get());
         });
   }
 
   /** Also returns the earlier losses, since the reply that listed them may have been lost. */
   private static CompletableFuture<Losses> declareDataLost(
-      ControllerTerm term, CommandGuard guard, List<ControllerModule> modules) {
+      ControllerTerm term,
+      CommandGuard guard,
+      MemberRegistry members,
+      List<ControllerModule> modules) {
     return term.read(LOSSES_KEY)
         .thenCompose(
             values -> {
@@ -246,7 +250,7 @@ public final class AdminService {
               List<String> descriptions = new ArrayList<>(earlier);
               boolean wasInterrupted = values.containsKey(UNFINISHED_KEY);
               CompletableFuture<?> discarded =
-                  discardData(term, modules, new ArrayList<>(earlier), descriptions);
+                  discardData(term, members, modules, new ArrayList<>(earlier), descriptions);
               // One module may refuse after another has discarded data.
               return discarded
                   .handle((_, _) -> wasInterrupted || descriptions.size() > earlier.size())
@@ -260,6 +264,7 @@ public final class AdminService {
   /** Adds each module's losses to {@code descriptions}. */
   private static CompletableFuture<?> discardData(
       ControllerTerm term,
+      MemberRegistry members,
       List<ControllerModule> modules,
       List<String> stored,
       List<String> descriptions) {
@@ -268,7 +273,12 @@ public final class AdminService {
     for (ControllerModule module : modules) {
       result =
           result
-              .thenComposeAsync(ignored -> module.declareDataLost(), term.getLoop())
+              .thenComposeAsync(
+                  _ -> {
+                    members.requireRunningNodesUp();
+                    return module.declareDataLost();
+                  },
+                  term.getLoop())
               .thenComposeAsync(
                   losses -> {
                     losses.forEach(loss -> LOG.warn("declared lost: {}", loss));

@@ -149,6 +149,19 @@ public final class MemberRegistry {
     return command.get();
   }
 
+  /**
+   * Throws {@code UNAVAILABLE} if a node sends heartbeats but is down, so that its data is unknown.
+   */
+  public void requireRunningNodesUp() {
+    for (NodeState node : nodes.values()) {
+      if (node.hasHeartbeats() && !node.isUp()) {
+        throw ServiceException.unavailable(
+            "node %s runs and may hold the data, but its link is congested or one-way; repair that, or stop the node"
+                .formatted(node.spec.id()));
+      }
+    }
+  }
+
   public CompletableFuture<?> setDraining(String nodeId, boolean draining) {
     NodeState node = getRemovableNode(nodeId);
     return commitMember(

@@ -81,7 +81,7 @@ final class NodeState {
     syncTimes = reply;
   }
 
-  private boolean hasHeartbeats() {
+  boolean hasHeartbeats() {
     return heartbeat != null && remainingMillis > 0;
   }
 

@@ -19,6 +19,7 @@ import labeljoin.core.runtime.Endpoint.TrafficClass;
 import labeljoin.core.runtime.EventLoop;
 import labeljoin.core.runtime.Loop;
 import labeljoin.core.runtime.NodeContext;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,8 +29,9 @@ import org.slf4j.LoggerFactory;
  * Used on its own loop.
  *
  * <p>While the join is stalled, the node exchanges a payload with a coordinator of each other zone.
- * Its own link is at fault if most probes fail for both, and those two can exchange it. So at most
- * one zone gives up its roles, and none for a failure of another zone or of a single connection.
+ * Its own link is at fault if most probes fail for both, also after those two have exchanged it. So
+ * at most one zone gives up its roles, and none for a failure of another zone or of a single
+ * connection.
  */
 public final class LinkCheck {
   record Payload(byte[] bytes) {}
@@ -61,6 +63,9 @@ public final class LinkCheck {
 
   /** By zone, one bit for each of the latest probes, which is set if it failed. */
   private final Map<String, Integer> failureBitsByZone = new HashMap<>();
+
+  /** A peer that has reached the third zone since this node's probes began to fail. */
+  private @Nullable String connectedPeerId;
 
   private long previousJoinedCut;
   private long unchangedRoundCount;
@@ -112,12 +117,16 @@ public final class LinkCheck {
     if (!(isJoinStalled() || state.isLinkCongested())
         || state.getProtocolVersion() < ProtocolVersions.RELEASE_0_4_1) {
       failureBitsByZone.clear();
+      connectedPeerId = null;
       return;
     }
     Map<String, String> peerIdsByZone = choosePeers();
     if (peerIdsByZone.size() != 2) {
       return;
     }
+    // The end of an outage connects the peers too, so only later failures are this link's fault.
+    String successorId = connectedPeerId;
+    connectedPeerId = null;
     CompletableFuture<?>[] probes =
         peerIdsByZone.entrySet().stream()
             .map(
@@ -129,6 +138,10 @@ public final class LinkCheck {
         CompletableFuture.allOf(probes),
         _ -> {
           if (peerIdsByZone.keySet().stream().allMatch(this::isLinkFailing)) {
+            if (successorId != null
+                && failureBitsByZone.values().stream().allMatch(bits -> (bits & 1) != 0)) {
+              giveUpRoles(successorId);
+            }
             List<String> peerIds = List.copyOf(peerIdsByZone.values());
             comparePeers(peerIds.getFirst(), peerIds.getLast());
             comparePeers(peerIds.getLast(), peerIds.getFirst());
@@ -174,16 +187,18 @@ public final class LinkCheck {
         context
             .getNetwork()
             .call(peerId, PROBE_NODE, new ProbeTarget(targetId), VERDICT_MILLIS, loop),
-        _ -> {
-          congestedUntilMillis = context.getClock().getMonotonicMillis() + VERDICT_MILLIS;
-          setCongested(true);
-          // It has no effect unless this node is the controller.
-          var _ =
-              context
-                  .getNetwork()
-                  .call(peerId, Election.TAKE_OVER, Empty.INSTANCE, VERDICT_MILLIS, loop);
-        },
+        _ -> connectedPeerId = peerId,
         _ -> {});
+  }
+
+  private void giveUpRoles(String successorId) {
+    congestedUntilMillis = context.getClock().getMonotonicMillis() + VERDICT_MILLIS;
+    setCongested(true);
+    // It has no effect unless this node is the controller.
+    var _ =
+        context
+            .getNetwork()
+            .call(successorId, Election.TAKE_OVER, Empty.INSTANCE, VERDICT_MILLIS, loop);
   }
 
   private void setCongested(boolean isCongested) {
