@@ -194,6 +194,8 @@ By ID. The sections after this one have the earlier releases' bugs.
 - [velocity-5: an import counted a dated fraud before its report](0.4.1/velocity-5-dated-fraud-counts-before-its-report.md)
 - [velocity-6: quick retries with new event times left a permanent extra row](0.4.1/velocity-6-moved-row-outlives-its-tombstone.md)
 - [volume-1: `aggregates add` filled the disks to 0 bytes](0.4.1/volume-1-aggregates-fill-the-disks.md)
+- [review-1: an overloading bulk load gets fewer values than half of it (open)](0.4.1/review-1-bulk-requests-expire-in-progress.md)
+- [review-2: the change feed answers 410 although nothing was missed (open)](0.4.1/review-2-change-feed-gives-a-needless-410.md)
 - [volume-2: a full disk refused the watermarks that would free it](0.4.1/volume-2-full-disk-refuses-watermarks.md)
 - [volume-3: slow copies of aggregates made scores wait for seconds, and fail](0.4.1/volume-3-slow-copies-fail-scores.md)
 - [volume-4: every answer carried a key's tombstones](0.4.1/volume-4-answers-carry-every-tombstone.md)

@@ -17,18 +17,18 @@ The fixes of the check2 to check5 finds have had no independent check.
 
 ## Tests that became weaker
 
-The testers read every changed test. The others were as strict or stricter.
+The testers read every changed test. The others were as strict or stricter. This table is the state at that check; [the last one](#changed-tests-1) is current.
 
 | Test | Change |
 |---|---|
-| `StaleStateTest`, `WatermarkScenarioTest`, `ModelServingTest` | Their reboots are followed by `nodes confirm`, which makes check2-1 the expected behaviour. Three cases of the last kill a process where they lost power |
-| `AggregateQueueTest` | One large call gets the values of 198 ms of work, not of 1 s. The bulk load is halved, so the other calls' wait is not checked while bulk rows expire |
+| `StaleStateTest`, `WatermarkScenarioTest`, `ModelServingTest` | Their reboots are followed by `nodes confirm`, which makes check2-1 the expected behaviour. Three cases of the last killed a process where they had lost power; it has cases with a reboot again |
+| `AggregateQueueTest` | One large call gets the values of 198 ms of work, not of 1 s. The bulk load is halved, so the other calls' wait is not checked while bulk rows expire. It has that load again |
 | `SeriesIndexPropertyTest` | No request sees the interval before the join's row of an attempt with a new time and value |
-| `PartitionStorePropertyTest` | It accepts a false 410 for any read from before the last overdue cut. Its oracle copies the product's handling of `declined` |
-| `RepeatedCommandTest` | Its races no longer use the messages that precede `upgrade finalize` |
+| `PartitionStorePropertyTest` | It accepts a false 410 for any read from before the last overdue cut. Its oracle copies the product's handling of `declined`. Its check of a 410 is narrower now |
+| `RepeatedCommandTest` | Its races no longer use the messages that precede `upgrade finalize`. It has those cases again |
 | `CalendarLoad` | It refuses seeds with three new effects, which therefore never run on a cluster |
 
-Not checked by a tester: the repeated `nodes replace` in `DeploymentTest`, which now needs `--generation`, `NaiveLabels` and `NaiveJoin` after check4-1, `TransactionLogCheckTest.refusesAGapUnlessTheSnapshotCoversIt`, and the generator of `HistoryAggregatesPropertyTest`.
+Not checked by a tester: `NaiveLabels` and `NaiveJoin` after check4-1.
 
 ## Leads
 
@@ -36,7 +36,7 @@ These come from reading unless they say otherwise, and are not confirmed.
 
 ### Log and coordinators
 
-- A row of a request that got 503 and was never logged stays in the copies. Only a rebuild removes it, so once record-7 is fixed, `erase` may leave it in a card's values.
+- A row of a request that got 503 and was never logged stays in the copies. Only a rebuild removes it, so since the fix of record-7, `erase` may leave it in a card's values.
 - A scorer whose clock is unconfirmed logs an attempt with the next cut's time. After a long outage of the coordinators, that attempt may count as late, as in core2-4.
 - With five coordinators and one of them dead, a power loss of all others should need `nodes confirm`, although every zone is up.
 - `computeReferenceSyncMillis` has no reference while any joiner or coordinator of another zone is down. In a large cluster, one dead node may then disable the takeover of slow disks.
@@ -118,8 +118,8 @@ Two model testers, who wrote none of it, each had about 30 minutes on real proce
 
 | Found | State |
 |---|---|
-| check6-1, check6-2 (the failover), v7-1, v7-2, v7-3 | Fixed. These fixes had no further check, and v7-2 has no test |
-| check6-2 (a longer retention while the join is down) | Open |
+| check6-1, check6-2 (the failover), v7-1, v7-2, v7-3 | Fixed. These fixes had no further check. v7-2 got its test later, in `DeclineRateTest` |
+| check6-2 (a longer retention while the join is down) | [Fixed](../bugs/0.4.1/check6-2-backfill-expires-while-the-join-is-down.md#a-longer-retention) later, from `upgrade finalize` on |
 
 **Held:** an upgrade, a rollback and another upgrade with kills, policy changes and erasures; suspended expiry through a second restore and a crash; 29 imported models against their libraries; and counts, sums, maxima and distinct counts of up to 1.9 million rows, through kills,
 erasures, a full disk, damaged stores, nine scorers and a switch to 0.4.0 and back, on heaps of 512 MiB.
@@ -130,13 +130,13 @@ erasures, a full disk, damaged stores, nine scorers and a switch to 0.4.0 and ba
 
 | Test | Verdict |
 |---|---|
-| `RetryScenarioTest`, `ExpiryPlannerTest`, `ErasedPredictionsTest`, `ServingForestTest`, `TreeCacheTest`, `HashStoreTest`, `DistinctViewsTest` | As strict or stricter, by reading. Two later changes to `ExpiryPlannerTest` were not checked |
+| `RetryScenarioTest`, `ExpiryPlannerTest`, `ErasedPredictionsTest`, `ServingForestTest`, `TreeCacheTest`, `HashStoreTest`, `DistinctViewsTest` | As strict or stricter, by reading. The later changes to `ExpiryPlannerTest` are [below](#changed-tests-1) |
 | `RepeatedCommandTest`, `StoreFixture`, `HistoryAggregatesPropertyTest` | They had been weakened, and have their cases again. Before the upgrade is finalized, the first accepts a cancelled pin that stays, and `PartitionStorePropertyTest` omitted changes of weights. The last exposed a bug, which is fixed |
 | `ImportedCategoriesTest` | It expects a refusal where its predecessor, which failed, expected an import. The file is ambiguous |
 | `TrainerLimitsTest` | **Slightly weaker.** It reproduced the newest version, which on its fast clock was once 105 minutes past its cut, against the 90 that checkpoints are kept for. It now waits for the next version in that case, and docs/learning.md counts that time from the cut |
 | `StaleStateTest`, `WatermarkScenarioTest`, `ModelServingTest` | **Still weaker** than in 0.4.0, through check2-1 |
-| `AggregateQueueTest`, `PartitionStorePropertyTest` | **Still weaker:** the first has no minimum of answered bulk requests, and the second accepts a 410 that was not needed |
-| `MissingValuesTest`, `BackupFilesTest`, `HeaderBlocks`, `StatusPageTest` | Not checked |
+| `AggregateQueueTest`, `PartitionStorePropertyTest` | **Weaker then:** the first had no minimum of answered bulk requests, and the second accepted a 410 that was not needed. See [below](#changed-tests-1) |
+| `MissingValuesTest`, `BackupFilesTest`, `HeaderBlocks`, `StatusPageTest` | Checked [later](#changed-tests-1) |
 
 ### Leads
 
@@ -162,6 +162,46 @@ Model testers who wrote none of the code had 45 to 55 minutes each. A restart of
 configuration changes, but not latency, learning, connectors, backups or cold storage. The tester corrected its checker twice, for `date_only` and for gaps of the change feed.
 
 **Also held,** in one run each: nine kinds of power loss with TLS; 20 partial partitions of five coordinators; an upgrade, a rollback and a finalization under load, with cold storage, configuration changes and erasures; both releases' Java clients; restores across releases; and Kafka transactions on three brokers, with 615 labels.
+
+### Changed tests
+
+Models that wrote none of these changes judged them by reading. Two testers gave these verdicts:
+
+| Test | Verdict |
+|---|---|
+| `DeliveryScenarioTest`, `FullLogDiskTest`, `ControlCluster`, `PolicyScenarioTest`, `LostSealTest`, `LogCluster`, `StaleStateTest`, `RefundTest`, `TwoCopiesTest`, `CertificateClockTest`, `AnswerSizeTest`, `AggregateHistoryLossTest`, `AliasOrderTest` | As strict or stricter. `StaleStateTest` still confirms disks after a reboot, through check2-1 |
+| `RebootScenarioTest`, `RoleFailureTest`, `PostponedExpiryTest`, `RetentionChangeTest`, `RestoredRetentionTest`, `BackupRestoreTest`, `ErasureTest`, `AggregateErasureTest`, `HeldClockAttemptTest`, `BatchEntryTest`, `EntrySplitterTest`, `SegmentFetcherTest` | As strict or stricter |
+| `CommandRulesTest` | **Slightly narrower:** it fixes the controller at n1 |
+
+A third model compared the following with bb647977, or with the parent of the commit named, up to 0ec1f0a2:
+
+| Test | Verdict |
+|---|---|
+| `NetworkAudit`, `NetworkAuditTest` | Stricter. The carried record must have the reply's score, where any stored attempt sufficed and over 200,000 look-ups were skipped. The removed case tested that tolerance |
+| `KeyAudit` | Stricter. It adds the keys near 256 rows, with the same bounds |
+| `CalendarStream` | As strict. It has 13 more effects, and the earlier ones draw the same payments and labels |
+| `Deployment`, `MembershipChanges` | As strict. They gained an argument and an overload. `DeploymentTest`'s repeated `nodes replace` now expects a refusal without `--generation`, and the same files with it |
+| checks/scenarios/rolling.py | Stricter. It also requires progress after the last node, and rolls from a real earlier build |
+| checks/README.md | Stricter: a power loss reboots, and `feed-declined` must pass. Only releases before 0.4 are refused, since 0.4.0 is upgraded node by node |
+| `DeclineRateTest`, `StaleScheduleTest`, `MissingValuesTest`, `BackupFilesTest`, `StatusPageTest` | As strict or stricter. The earlier cases keep their bounds, and the others are new |
+| `HeaderBlocks` | As strict. The reference decoder still validates, with the product's limit of 64 KiB |
+| `HistoryAggregatesPropertyTest` | Stricter. It has about 200 stored predictions instead of 100, and a row two windows after one must become another prediction. Those 200 have distinct ids |
+| `TransactionLogCheckTest` | As strict for this release's logs, and now through `verifyDatabase`. **Weaker for those of 0.4.0:** a gap before the newest is truncated, not refused, which is the stated cost of [replica-2](../bugs/0.4.1/replica-2-torn-group-commit-counts-as-damage.md) |
+| `ExpiryPlannerTest` | Stricter, but **one case is narrower:** a new controller expires at once only after it has learnt of the joined cut, which is the stated cost of check6-2 |
+| `ColdStartTest`, `FeatureProfileTest` (798e511c) | Stricter. The large merchant's count is now a declared aggregate, and the read limit grew with that feature, from 35 to 36 values a row |
+| `DelayInteractionTest`, `DelayMisfitTest`, `QualityReaderTest`, `QualityEstimatorTest`, `ModelReviewTest`, `CoverageRun`, `SimulatedCohort` (45cb3eb3) | Stricter. Four expected failures pass with the same bounds. The new test of coverage sets no minimum of figures for changed traffic, so null figures pass there |
+| `DeclinedOutcomesTest` (15017e49) | Three more tests. **One case is slightly narrower:** the one that is expected to fail scores one payment, not the mean of 2,000 |
+| `CalendarTrafficTest`, `GateDriver` (d23ea107); `GateLimitsTest` (1c5b5dfc) | Stricter. Two expected failures pass with the same bounds, and the erasure has three more cases |
+| The benchmark's `ScoreDispatcher` | **It hides failures that a caller of 0.4.0's documents would see,** but none of a documented caller now. With one hedge, 13 to 188 requests failed when a zone of several scorers fell silent ([zone-1](../bugs/0.4.1/zone-1-silent-zone-fails-requests.md)). docs/latency.md gained "Hedge again" with this change, and the Java client already did. So the two releases' counts of failed requests are not comparable. A 4xx to a superseded transmission no longer fails the request. The timeout and the hedges' budget are unchanged, and only the newest reply counts, which is stricter |
+
+It also changed these, which had become weaker, and ran them. No other model has checked these changes.
+
+| Test | Now |
+|---|---|
+| `WireFormatFuzzTest` | Strict again. It fuzzes the split before and after `upgrade finalize`, and reads each batch without the splitter's `catch` |
+| `PartitionStorePropertyTest` | It omits `completeTime` until the upgrade is finalized, and has 30 more runs that never finalize. A 410 needs a frontier of the cuts read to have passed an expired time. **Still weaker:** 10 of 763 such errors missed no example ([review-2](../bugs/0.4.1/review-2-change-feed-gives-a-needless-410.md)) |
+| `NaiveJoin` | Strict again. It computes the expiry's stop time itself, instead of calling `getExpiryStopTime` |
+| `AggregateQueueTest` | It requires 13,300 of the 30,000 bulk requests to be answered: those that wait under 200 ms. **Still weaker:** 0.4.0 had no such deadline and answered all, and the copies have capacity for about 17,500 ([review-1](../bugs/0.4.1/review-1-bulk-requests-expire-in-progress.md)) |
 
 ### Leads
 

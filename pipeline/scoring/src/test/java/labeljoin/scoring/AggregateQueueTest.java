@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An open-loop caller, and copies that answer {@link #CAPACITY} requests a millisecond. */
 final class AggregateQueueTest {
@@ -192,8 +193,27 @@ final class AggregateQueueTest {
 
     assertThat(answeredCount).isEqualTo(2150 * CAPACITY / 2);
     assertThat(maxWaitMillis).isLessThan(2 * AggregateWindow.MAX_REQUEST_COUNT / CAPACITY);
+    // The bulk load is 4 times the spare capacity, so its wait reaches the deadline after 4/3 of
+    // it.
+    assertThat(answeredBulkCount).isGreaterThanOrEqualTo(DEADLINE_MILLIS * 4 / 3 * CAPACITY / 2);
     assertThat(answeredBulkCount + unansweredCount).isEqualTo(300 * CAPACITY);
     assertThat(maxBulkWaitMillis).isLessThanOrEqualTo(DEADLINE_MILLIS);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "review-1: the oldest bulk requests are sent just before their deadline, and expire",
+      withExceptions = AssertionError.class)
+  void anOverloadingBulkLoadGetsTheSpareCapacityUntilItsLastDeadline() {
+    int durationMillis = 900;
+    for (int millis = 0; millis < durationMillis; millis += 5) {
+      addCall(true, 10 * CAPACITY);
+      runForMillis(5, CAPACITY / 2);
+    }
+    runForMillis(2000, CAPACITY / 2);
+
+    int spareRequestCount = (durationMillis + DEADLINE_MILLIS) * CAPACITY / 2;
+    assertThat(answeredBulkCount).isGreaterThanOrEqualTo(spareRequestCount * 9 / 10);
   }
 
   @Test

@@ -115,6 +115,9 @@ final class NaiveJoin {
   private boolean isExpirySuspended;
   private long deletionTime;
 
+  /** Earlier predictions were complete, and past a retention that a longer one has replaced. */
+  private long expiryStopTime = Times.NONE;
+
   NaiveJoin(PipelineConfig config, IdHasher hasher) {
     this.config = config;
     initialRetentionMillis = config.retentionMillis();
@@ -123,10 +126,17 @@ final class NaiveJoin {
   }
 
   void applyChange(ConfigChange change) {
-    config = config.applyChange(change);
-    if (change.retention() != null) {
-      isExpirySuspended = change.retention().suspended();
+    ConfigChange.Retention retention = change.retention();
+    if (retention != null) {
+      if (retention.lengthMillis() > config.retentionMillis()
+          && retention.completeTime() != null
+          && summary != null) {
+        long passedTime = deletionTime - config.retentionMillis();
+        expiryStopTime = Math.max(expiryStopTime, Math.min(passedTime, retention.completeTime()));
+      }
+      isExpirySuspended = retention.suspended();
     }
+    config = config.applyChange(change);
   }
 
   long getRetainedTime() {
@@ -137,8 +147,7 @@ final class NaiveJoin {
 
     summary = cut;
     deletionTime = isExpirySuspended ? deletionTime : cut.time();
-    expirableTimes.add(
-        Math.max(deletionTime - config.retentionMillis(), config.getExpiryStopTime()));
+    expirableTimes.add(Math.max(deletionTime - config.retentionMillis(), expiryStopTime));
     frontiersByCut.add(cut.frontiers());
     for (int window = 0; window < cut.frontiers().length; window++) {
       long previous = getFrontier(cut.number() - 1, window);

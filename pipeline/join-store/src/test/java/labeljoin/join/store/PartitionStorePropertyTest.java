@@ -172,6 +172,21 @@ class PartitionStorePropertyTest {
         });
   }
 
+  /** A longer retention has no {@code completeTime} until the upgrade is finalized. */
+  @TestFactory
+  Stream<DynamicTest> everyQueryMatchesTheNaiveJoinWhileTheConfigurationChangesBeforeFinalizing() {
+    return createSeededTests(
+        5,
+        30,
+        seed -> {
+          RandomRun run = new RandomRun(seed);
+          run.fixture.firstFinalizedCut = Long.MAX_VALUE;
+          run.changesConfig = true;
+          run.traffic.hasAliases = run.random.nextInt(4) == 0;
+          run.runCuts();
+        });
+  }
+
   /** Records wait up to 8 hours for their cuts, which is beyond the dedupe window. */
   @TestFactory
   Stream<DynamicTest> everyQueryMatchesTheNaiveJoinWithDelayedRecords() {
@@ -208,6 +223,7 @@ class PartitionStorePropertyTest {
     private final NaiveJoin naive;
     private final RandomTraffic traffic;
     private final List<Long> cutTimes = new ArrayList<>(List.of(StoreFixture.ORIGIN));
+    private final List<long[]> frontiersByCut = new ArrayList<>(List.of(new long[0]));
     private OpenQuery openQuery;
     private long retainedCut;
     private boolean changesConfig;
@@ -263,7 +279,9 @@ class PartitionStorePropertyTest {
           random.nextInt(20, 80) * TICK,
           fixture.cut == 0 ? Times.NONE : fixture.time,
           suspendsExpiry && fixture.cut > 0 && random.nextBoolean(),
-          Expiry.computeCompleteTime(config, fixture.frontiers));
+          fixture.cut + 1 < fixture.firstFinalizedCut
+              ? null
+              : Expiry.computeCompleteTime(config, fixture.frontiers));
     }
 
     private void advanceClock(int stallPercent) {
@@ -297,6 +315,7 @@ class PartitionStorePropertyTest {
       fixture.endCut();
       fixture.stores.forEach(store -> store.expireOutbox(retainedCut));
       naive.applyCut(summary, entries);
+      frontiersByCut.add(summary.frontiers());
     }
 
     private void disturbStores() {
@@ -440,6 +459,7 @@ class PartitionStorePropertyTest {
           assertThat(e.getCode()).isEqualTo(ErrorCode.EXPIRED);
           assertThat(afterCut).isBetween(1L, naive.getLastOverdueCut() - 1);
           assertThat(naive.hasExpiredTimeAfterAFrontier(afterCut)).isTrue();
+          assertThat(hasFrontierPassedExpiredTime(afterCut, cut)).isTrue();
           hasFailed = true;
           own =
               fixture.readChanges(store, 0, cut).stream()
@@ -454,6 +474,19 @@ class PartitionStorePropertyTest {
       }
       assertSameItems(
           changes.stream().map(Descriptions::describe), naive.listChanges(afterCut, cut));
+    }
+
+    /** Returns whether these cuts moved a frontier over an event time that has since expired. */
+    private boolean hasFrontierPassedExpiredTime(long afterCut, long cut) {
+      long[] endFrontiers = frontiersByCut.get((int) cut);
+      long[] startFrontiers =
+          Times.extendArray(frontiersByCut.get((int) afterCut), endFrontiers.length);
+      long expiryTime = fixture.expiryTimes.get((int) getAppliedCut());
+      return IntStream.range(0, endFrontiers.length)
+          .anyMatch(
+              window ->
+                  Math.max(startFrontiers[window] + 1, fixture.expiryTimes.get((int) afterCut))
+                      <= Math.min(endFrontiers[window], expiryTime - 1));
     }
 
     /** Before the retained cut, a query may fail as expired, but must not give another result. */

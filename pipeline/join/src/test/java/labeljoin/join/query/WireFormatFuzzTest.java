@@ -14,6 +14,7 @@ import labeljoin.core.join.JoinActivity;
 import labeljoin.core.join.LabelEffect;
 import labeljoin.core.join.Outcome;
 import labeljoin.core.join.TrainingChange;
+import labeljoin.core.record.BatchEntryReader;
 import labeljoin.core.record.BatchEntryWriter;
 import labeljoin.core.record.FeatureType;
 import labeljoin.core.record.IdHasher;
@@ -28,6 +29,8 @@ import labeljoin.testkit.Fuzzer;
 import labeljoin.testkit.TestExamples;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The decoders of log entries and of scan pages. Checksums of the enclosing file or frame detect
@@ -47,8 +50,10 @@ class WireFormatFuzzTest {
 
   private final PredictionRecord record = createRecord();
 
-  @Test
-  void decodesLogEntries() {
+  /** {@code includesScoredTimes} is false until the upgrade is finalized. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void decodesLogEntries(boolean includesScoredTimes) {
     ByteWriter entries = new ByteWriter(0);
     LogEntries.writePrediction(entries, new IdHasher(1), record);
     LogEntries.writeLabel(entries, new IdHasher(1), EVENT);
@@ -59,7 +64,10 @@ class WireFormatFuzzTest {
     entries.writeBytes(LogEntries.createPadding(20));
     double refusedShare =
         new Fuzzer(List.of(entries.toByteArray()))
-            .checkInputs(INPUT_COUNT, CorruptDataException.class, this::decodeEntries);
+            .checkInputs(
+                INPUT_COUNT,
+                CorruptDataException.class,
+                input -> decodeEntries(input, includesScoredTimes));
     assertThat(refusedShare).isStrictlyBetween(0.1, 0.9);
   }
 
@@ -107,16 +115,18 @@ class WireFormatFuzzTest {
     assertThat(refusedShare).isStrictlyBetween(0.1, 1.0);
   }
 
-  private void decodeEntries(byte[] input) {
+  private void decodeEntries(byte[] input, boolean includesScoredTimes) {
+    decodeBatches(new ByteReader(input), includesScoredTimes);
     byte[] entries =
         new EntrySplitter()
-            .splitEntries(new ByteReader(input), List.of(HashRange.ALL), true)
+            .splitEntries(new ByteReader(input), List.of(HashRange.ALL), includesScoredTimes)
             .entriesByRange()
             .getFirst()
             .toByteArray();
     for (int offset = 0;
         offset < entries.length;
         offset += LogEntries.getEntryLength(entries, offset)) {
+      assertThat(LogEntries.getKind(entries, offset)).isNotEqualTo(LogEntries.BATCH);
       ByteReader body = LogEntries.readBody(entries, offset);
       if (LogEntries.getKind(entries, offset) == LogEntries.LABEL) {
         LabelEvent.decode(body);
@@ -124,6 +134,22 @@ class WireFormatFuzzTest {
         record.decode(body);
         byte[] encoded = record.encode();
         assertThat(record.decode(encoded).encode()).isEqualTo(encoded);
+      }
+    }
+  }
+
+  /** {@link EntrySplitter} catches every exception of a batch, so this reads each without it. */
+  private static void decodeBatches(ByteReader content, boolean includesScoredTimes) {
+    byte[] entries = content.getArray();
+    BatchEntryReader batch = new BatchEntryReader();
+    while (content.getRemaining() > 0) {
+      int offset = content.skip(LogEntries.HEADER_BYTES);
+      content.skip(LogEntries.getEntryLength(entries, offset) - LogEntries.HEADER_BYTES);
+      if (LogEntries.getKind(entries, offset) == LogEntries.BATCH) {
+        int rowCount = batch.openBatch(LogEntries.readBody(entries, offset));
+        for (int row = 0; row < rowCount; row++) {
+          batch.writeEntry(row, includesScoredTimes, new ByteWriter(0));
+        }
       }
     }
   }
