@@ -20,5 +20,7 @@ Every source's days were assumed to vary by 10% beyond a Poisson count. `DelayCu
 | 12 new ones with batches or a backlog | 49, 46 | 140, 131 |
 
 - **Failed.** The mean error instead of the median. An earlier attack or flood raised it, and the gate harmed 10 days of seeds 4001 to 4050 instead of 6.
-- **Cost.** A noisy source's fault is found later, and its end too: seed 4047 warns for 15 days instead of 8.
+- **A regression** of the first version, which the table has. It also measured the days of an open change, whose misfit hid that change's end. Seed 5023 warned for 32 days instead of 7, and seed 4047 for 15 instead of 8.
+  With the usual days alone, both are as before. The test is `CalendarTrafficTest.theWarningAboutADeclaredFloodOfASourceWithBatchesEnds`.
+- **Cost.** A noisy source's fault needs more labels to be found.
 - **Still open.** A gap that is longer than the source's earlier ones has the labels of an outage. With random gaps, the warning came on 28 of 336 days, and the level stayed.

@@ -222,6 +222,13 @@ class CalendarTrafficTest {
   }
 
   @Test
+  void theWarningAboutADeclaredFloodOfASourceWithBatchesEnds() {
+    assertDays(
+        day -> assertThat(day.warnings()).noneMatch(warning -> warning.startsWith("feed_changed")),
+        new Case("HISTORY WEEKLY_CYCLE HOLIDAY ISSUER_FLOODS BATCHES", 5023, 33, 35, 35, true));
+  }
+
+  @Test
   void aSurgeOfTheOnlySourceDoesNotReturnAsAFaultThreeWeeksLater() {
     assertDays(
         day -> assertThat(day.ratio()).isBetween(0.8, 1.25),

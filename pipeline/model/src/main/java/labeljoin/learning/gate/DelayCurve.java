@@ -252,9 +252,10 @@ final class DelayCurve {
       dailyCount += exposures[delay] > 0 ? dailyExposure * rates[delay] : 0;
     }
     sums = accumulateRates(rates);
+    // The cells of a change that has ended fit neither curve, and their noise would hide that end.
     Predicate<Cell> isSettled =
         cell ->
-            getUse(cell) == fittedUse
+            getUse(cell) == Use.USUAL
                 && !isSuspect.test(cell)
                 && cell.reportDay < today - RECENT_DAY_COUNT;
     dispersion = 1 + estimateNoiseVariance(cells, isSettled, getLevel, today) * dailyCount;
@@ -285,7 +286,7 @@ final class DelayCurve {
     int dayCount = cells.isEmpty() ? 0 : today - cells.getFirst().reportDay;
     double[] counts = new double[dayCount * FaultSearch.GROUP_COUNT];
     double[] expectedCounts = new double[counts.length];
-    double[] sums = accumulateRates(rates);
+    double[] sums = accumulateRates(getUsualRates());
     for (Cell cell : cells) {
       if (isSettled.test(cell)) {
         int index =
