@@ -845,7 +845,7 @@ components:
               reused_request_ids: {type: array, items: {type: string}, description: "The ids that have a prediction with the value and one without."}
               unmatched_request_ids: {type: array, items: {type: string}, description: "Those of request_ids that had no prediction when they were first erased."}
               next_after_request_id: {type: [string, "null"], description: "The after_request_id of the next job, if further ids match."}
-              cluster_id: {type: string}
+              lineage_id: {type: string, description: "The same in every cluster that is restored from this one."}
               expiry_time: {type: [string, "null"], format: date-time, description: "Earlier predictions have expired, so a feature may not have selected them."}
     Examples:
       description: One example per line. A failure part-way aborts the connection.

@@ -3,7 +3,7 @@
 - **Found by** a model that tested 0.4.1 before its release. Ten payments of a card expired after the backup, so `erase --feature` did not list them. After `restore --erasures`, look-ups and exports showed them, also for a while after `sources resume`.
 - **Cause.** Since [ops-5](ops-5-restore-expires-by-the-earlier-retention.md), a restored cluster expires nothing before the first resume, and nothing told it what its source had expired. A longer retention then kept those payments for good.
 - **Fix.** The restore's first change of the configuration has its time. Reads hide what had all of its examples in the backup and was past the retention at that time, until a longer retention covers it.
-  `erase --feature --output FILE` also appends the cluster's id and expiry time to `FILE.expiry`. `restore --erasures FILE` hides the earlier payments at once and expires them, whatever the retention.
+  `erase --feature --output FILE` also appends the cluster's lineage id and expiry time to `FILE.expiry`. `restore --erasures FILE` hides the earlier payments at once and expires them, whatever the retention.
 
 | Option, by reasoning | Verdict |
 |---|---|
@@ -13,5 +13,14 @@
 | Only the hiding | It cannot tell whether a payment expired before or after a longer retention |
 
 - **Tests.** `RestoredRetentionTest.whatTheSourceHadExpiredAtAnErasureNeverReturns`, `ExpiryTimeFileTest` and `EraseCommandTest`.
-- **Cost.** Operators keep a second file. `ConfigChange.Retention` has one more component, which only a restored cluster writes, at protocol version 6. The status of an erasure has `cluster_id` and `expiry_time`.
-- **Limit (operator2-1b).** Without `FILE.expiry`, as after an erasure by 0.4.0, a longer retention in the restored cluster still shows those payments, and so does a backup that lacks some of their examples. The trainer's samples have them until the resume.
+- **Cost.** Operators keep a second file. `ConfigChange.Retention` has one more component, which only a restored cluster writes, at protocol version 6. The status of an erasure has `lineage_id` and `expiry_time`.
+- **Limit (operator2-1b).** Without `FILE.expiry`, as after an erasure by 0.4.0, a longer retention in the restored cluster still shows those payments, and so does a backup that lacks some of their examples. Without it, `fraud_count` has them until the resume, and the trainer's samples do in any case.
+
+## Found in this fix by another model
+
+| ID | Cause | Fix | Test |
+|---|---|---|---|
+| check9-2: `fraud_count` counted an erased card's expired payment until the resume | The copies follow the cuts' expiry time, which stands still | They take the source's expiry time too | `AggregateErasureTest.aRestoredClusterCountsNoPaymentThatItsSourceHadExpired` |
+| check9-3: a second restore of one backup ignored the first restored cluster's line | The line had that cluster's id | It has the time of the first `init`, which restores keep | `EraseCommandTest` |
+
+After a mistaken `retention set`, the file also expires what the backup was to bring back. `restore` now prints that time, and how to restore without it.

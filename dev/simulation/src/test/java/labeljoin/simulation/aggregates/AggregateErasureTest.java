@@ -10,7 +10,10 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import labeljoin.control.admin.SchemaRegistry;
+import labeljoin.control.source.SourceStorage;
 import labeljoin.core.aggregate.RecentErasures;
+import labeljoin.core.config.ClusterSpec;
 import labeljoin.core.runtime.Endpoint;
 import labeljoin.node.erasure.ErasureCoordinator;
 import labeljoin.node.erasure.ErasureProtocol;
@@ -130,6 +133,27 @@ class AggregateErasureTest {
 
     assertThat(fixture.readAggregates("early").getFirst()).doesNotContainKey("card_count");
     assertThat(probeAggregates("c")).containsEntry("card_count", 1.0);
+  }
+
+  @Test
+  void aRestoredClusterCountsNoPaymentThatItsSourceHadExpired() {
+    fixture.applyCuts();
+    long expiryTime = fixture.simulator.getEventTime();
+    for (SimulatedMachine machine : fixture.simulator.getMachines()) {
+      machine.kill();
+      machine.getDisk().wipe("aggregates/");
+    }
+    fixture.simulator.runForMillis(1000);
+    ClusterSpec spec = fixture.simulator.getCluster();
+    Map<String, byte[]> metadata = new TreeMap<>();
+    SchemaRegistry.addRestoreTimes(
+        metadata, spec.clockAnchorWallMillis() + fixture.simulator.getNowMillis(), expiryTime);
+    SourceStorage.requireResend(metadata, spec.config());
+    metadata.forEach(fixture.simulator.getMetadata()::putEntry);
+    fixture.simulator.getMachines().forEach(machine -> fixture.cluster.start(machine.getId()));
+    fixture.waitUntilReplicated();
+
+    assertThat(probeAggregates("c")).containsEntry("card_count", 0.0);
   }
 
   private Map<String, Double> probeAggregates(String card) {

@@ -111,7 +111,16 @@ class EraseCommandTest {
       api = new ApiCaller(cluster.get());
       assertErased(earlierCut);
       assertThat(api.send("/v1/predictions/old", null).statusCode()).isEqualTo(404);
+
+      // The restored cluster's erasure must apply to a second restore of its source's backup.
+      runAdminCommand(
+          cluster, "erase", "--feature=card=none", "--output=" + directory.resolve("later.txt"));
+      assertThat(readLineageId(directory.resolve("later.txt"))).isEqualTo(readLineageId(erasures));
     }
+  }
+
+  private static String readLineageId(Path erasures) throws IOException {
+    return Files.readString(Path.of(erasures + ".expiry")).split(" ", 2)[0];
   }
 
   private void assertReusedIdNeedsAnOption(TestCluster cluster) {

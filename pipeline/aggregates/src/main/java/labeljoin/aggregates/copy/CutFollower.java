@@ -121,13 +121,18 @@ final class CutFollower {
         cuts.readSummary(progress.targetCut),
         cut -> {
           if (cut.time() == progress.targetTime) {
-            shards.get(shardIndex).raiseExpiryTimes(progress.minRequestTime, cut.getExpiryTime());
+            shards.get(shardIndex).raiseExpiryTimes(progress.minRequestTime, getExpiryTime(cut));
             verifyShard(shardIndex + 1);
           } else {
             onObsolete.run();
           }
         },
         failure -> handleFailure(failure, () -> verifyShard(shardIndex)));
+  }
+
+  /** A restored cluster's cuts reach the expiry time of its source only once expiry is resumed. */
+  private long getExpiryTime(CutSummary cut) {
+    return Math.max(cut.getExpiryTime(), state.getConfig(context).getSourceExpiryTime());
   }
 
   /** Releases the cursors of an unfinished range, once the loop is closed. */
@@ -240,7 +245,7 @@ final class CutFollower {
             progress.minRequestTime,
             computeMinRequestTime(cut.time(), now, ServedModels.getRetryHorizon(clock)));
     listShardIndexes(progress)
-        .forEach(index -> shards.get(index).raiseExpiryTimes(minRequestTime, cut.getExpiryTime()));
+        .forEach(index -> shards.get(index).raiseExpiryTimes(minRequestTime, getExpiryTime(cut)));
     boolean hasCurrentRules =
         !isOutdated()
             && (progress.appliedCut > 0

@@ -59,6 +59,20 @@ class OverdueCutTest {
     return fixture.readChanges(fixture.stores.getFirst(), 1, 2);
   }
 
+  @Test
+  void aCheckpointWithoutTheLastOverdueCutServesTheFeedIfNothingHasExpired() {
+    fixture.applyCut(List.of(fixture.createRecord("a", ORIGIN, 0, 1)));
+    fixture.advanceTime(ORIGIN + 70 * DAY);
+    fixture.advanceTime(ORIGIN + 71 * DAY);
+    String manifestName = fixture.stores.getFirst().writeCheckpoint().manifestName();
+    fixture.stores.removeFirst().close();
+    hideLastOverdueCut(StoreFixture.DIRECTORY + "/" + manifestName);
+
+    PartitionStore store = PartitionStore.open(fixture.createOptions(HashRange.ALL), manifestName);
+
+    assertThat(fixture.readChanges(store, 1, fixture.cut)).isNotEmpty();
+  }
+
   /** The decoder skips an unknown name. */
   private void hideLastOverdueCut(String path) {
     byte[] bytes = fixture.disk.readAll(path);

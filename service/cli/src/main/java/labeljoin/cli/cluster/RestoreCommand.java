@@ -121,7 +121,15 @@ public final class RestoreCommand implements Callable<Integer> {
     long expiryTime =
         erasuresFile == null
             ? Times.NONE
-            : ExpiryTimeFile.readExpiryTime(erasuresFile, backup.getClusterId());
+            : ExpiryTimeFile.readExpiryTime(erasuresFile, backup.getLineageId());
+    if (expiryTime != Times.NONE) {
+      System.out.println(
+          "The payments before "
+              + Times.formatTime(expiryTime)
+              + " expire, as "
+              + erasuresFile
+              + ".expiry says. To undo a mistaken `retention set`, restore without that file, and repeat each `erase --feature`.");
+    }
     directory.checkCanCreate(nodes, !insecure);
     backup.verifyFiles();
     NodeIdentity identity = backup.createIdentity(nodes, System.currentTimeMillis());

@@ -161,7 +161,7 @@ public final class EraseCommand extends OperatorCommand {
       if (outputFile != null && status.hasNonNull("expiry_time")) {
         ExpiryTimeFile.addExpiryTime(
             outputFile,
-            status.path("cluster_id").asText(),
+            status.path("lineage_id").asText(),
             Instant.parse(status.get("expiry_time").asText()).toEpochMilli());
       }
       acknowledgeJob(client, status.path("job_id").asLong());

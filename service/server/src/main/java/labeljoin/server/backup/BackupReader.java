@@ -183,6 +183,11 @@ public final class BackupReader implements AutoCloseable {
     return manifest.constants().clusterId();
   }
 
+  /** Returns the time of the first {@code init}, which every restore keeps, as an id. */
+  public String getLineageId() {
+    return Long.toString(manifest.constants().clockAnchorWallMillis());
+  }
+
   public long getCut() {
     return snapshot.cut();
   }

@@ -36,7 +36,7 @@ final class ErasureRoutes {
   private static final long TIMEOUT_MILLIS = 8000;
 
   private final ClusterState state;
-  private final String clusterId;
+  private final String lineageId;
   private final IdHasher hasher;
   private final AdminClient admin;
   private final EventLoop loop;
@@ -44,7 +44,7 @@ final class ErasureRoutes {
   ErasureRoutes(ScorerApi api, AdminClient admin) {
     this.admin = admin;
     state = api.services.state();
-    clusterId = api.services.context().getCluster().clusterId();
+    lineageId = Long.toString(api.services.context().getCluster().clockAnchorWallMillis());
     hasher = new IdHasher(api.services.context().getCluster().idHashKey());
     loop = api.services.context().createLoop(Loop.ERASURE_ADMIN);
   }
@@ -90,7 +90,7 @@ final class ErasureRoutes {
           writeIds(json, "reused_request_ids", status.result().reusedIds());
           writeIds(json, "unmatched_request_ids", status.result().unmatchedIds());
           json.writeStringField("next_after_request_id", status.result().nextAfterRequestId());
-          json.writeStringField("cluster_id", clusterId);
+          json.writeStringField("lineage_id", lineageId);
           JsonOutput.writeTime(
               json, "expiry_time", newestCut == null ? Times.NONE : newestCut.getExpiryTime());
         });

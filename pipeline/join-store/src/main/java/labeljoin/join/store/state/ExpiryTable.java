@@ -27,8 +27,7 @@ public final class ExpiryTable {
    *
    * @param firstCut the first one that has an {@link Expiry}
    * @param completeTime the {@link Expiry#completeTime} of the last one
-   * @param lastOverdueCut see {@link #lastOverdueCut}; release 0.4.0 omits it, so any of its cuts
-   *     may be one
+   * @param lastOverdueCut see {@link #lastOverdueCut}; release 0.4.0 omits it
    */
   record State(
       SortedTable.State times, long firstCut, long completeTime, @Nullable Long lastOverdueCut) {
@@ -69,7 +68,7 @@ public final class ExpiryTable {
     this.configs = configs;
     firstCut = state.firstCut;
     completeTime = state.completeTime;
-    lastOverdueCut = Objects.requireNonNullElse(state.lastOverdueCut, appliedCut);
+    lastOverdueCut = Objects.requireNonNullElse(state.lastOverdueCut, 0L);
     this.minRetainedTime =
         Objects.requireNonNullElse(
             minRetainedTime, Math.max(getRetainedTime(appliedCut), -DeadlineTable.TIME_LIMIT));

@@ -104,6 +104,14 @@ public final class StoreState {
     long bufferBytes = options.getBufferBytes();
     FilterBudget budget = new FilterBudget(4 * options.memoryBytes());
     blocks = new BlockStore(directory, options, manifest.blocks());
+    boolean lacksOverdueCut =
+        manifest.expiry() != null && manifest.expiry().lastOverdueCut() == null;
+    // Any cut of release 0.4.0 may be overdue, unless no row had passed the retention by then.
+    if (lacksOverdueCut
+        && (blocks.getDroppedTime() != Times.NONE
+            || blocks.mayHaveRecords(Long.MIN_VALUE, expiry.getExpirableTime(appliedCut)))) {
+      expiry.lastOverdueCut = appliedCut;
+    }
     ids = new HashIndex(directory, options, "ids", bufferBytes / 4, budget, manifest.ids());
     movableLabels =
         new HashIndex(
