@@ -18,6 +18,8 @@ import labeljoin.testkit.SimulatedMachine;
 import labeljoin.testkit.Simulator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The copies of the aggregates after the join has lost or purged rows that they count. */
 class AggregateHistoryLossTest {
@@ -132,6 +134,34 @@ class AggregateHistoryLossTest {
     simulator.runForMillis(60_000);
 
     assertThat(probeEachScorer()).containsOnly(1.0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void expiredCopiesAreRebuiltAtOnceIfNewOnesLackSpace(int fullDiskCount) {
+    blockScansOfTheJoin();
+    startErasure("first");
+    simulator.runForMillis(60_000);
+    for (String scorerId : scorerIds.subList(0, fullDiskCount)) {
+      SimulatedMachine machine = simulator.getMachine(scorerId);
+      var limits = machine.getProcess().getLimits();
+      machine
+          .getDisk()
+          .setCapacityBytes(
+              machine.getDisk().getUsedBytes()
+                  + limits.log().reservedDiskBytes()
+                  + limits.join().minUsableBytes() * 2 / 5);
+    }
+    simulator.getNetwork().heal();
+    simulator.runForMillis(10_000);
+
+    for (int attempt = 0; attempt < scorerIds.size(); attempt++) {
+      scorePayment(scorerIds.get(attempt), "probe", attempt);
+    }
+    cluster.flush();
+    assertThat(fixture.readAggregates("probe"))
+        .map(values -> values.get("card_count"))
+        .containsExactly(1.0, 1.0, 1.0);
   }
 
   private void loseJoinPartitions() {

@@ -443,11 +443,19 @@ public final class CopyHost {
         continue;
       }
       assignment.unreplacedMillis += isBuilding ? 0 : elapsedMillis;
-      if (newEviction.isEvicted()
+      if (lacksDiskSpace()
           || assignment.unreplacedMillis > 2 * context.getLimits().join().replacementMillis()) {
         rebuildCopy(assignment, assignment.shardStores, "which no new copy replaces");
       }
     }
+  }
+
+  /** Returns whether any scorer has deleted copies for lack of space, which stops a move. */
+  private boolean lacksDiskSpace() {
+    return Objects.requireNonNullElse(state.get(StateKeys.HEALTH), Health.GOOD)
+        .waitReasons()
+        .stream()
+        .anyMatch(reason -> reason.code() == WaitReason.Code.AGGREGATES_DISK_FULL);
   }
 
   private void followJoin() {
