@@ -157,6 +157,12 @@ Model testers who wrote none of the code had 45 to 55 minutes each. A restart of
 | ad50a405 | The core, and the clients' record against the promises | core4-1 to core4-4 |
 | ad50a405 | Clients, connectors, backups and upgrades | tools-1 to tools-5 |
 | ad50a405 | [The network workload at full size](#the-network-workload-at-full-size) | full-1 |
+| bc067ac1 | The fixes of durability, delivery and expired copies, for 25 minutes | check7-1 to check7-3 |
+| 215ab492 | The fixes of held labels, retention, aliases and lost payments, for 35 minutes | check8-1 to check8-4 |
+| b36d4b40 | The fixes of restores, congested links, Kafka and counts, for 20 minutes | check9-1 to check9-5 |
+| a68c9598 | Later fixes of the log, of polls, of expired copies and of erasures, for 20 minutes | check10-1 |
+
+The fixes of the check8 to check10 finds, and the gate's and the quality intervals' changes, have had no independent check. The decline rate's changes were only read.
 
 **The record held** in five runs with about 90,000 acknowledged scores, on five coordinators and six scorers, with `--log-dir`, wiped and older directories, and splits under faults. It covered the promises of durability, versions, labels, watermarks, aliases, aggregates, policies, erasure and
 configuration changes, but not latency, learning, connectors, backups or cold storage. The tester corrected its checker twice, for `date_only` and for gaps of the change feed.
@@ -165,13 +171,16 @@ configuration changes, but not latency, learning, connectors, backups or cold st
 
 ### Changed tests
 
-Models that wrote none of these changes judged them by reading. Two testers gave these verdicts:
+Models that wrote none of these changes judged them by reading. Four testers gave these verdicts:
 
 | Test | Verdict |
 |---|---|
 | `DeliveryScenarioTest`, `FullLogDiskTest`, `ControlCluster`, `PolicyScenarioTest`, `LostSealTest`, `LogCluster`, `StaleStateTest`, `RefundTest`, `TwoCopiesTest`, `CertificateClockTest`, `AnswerSizeTest`, `AggregateHistoryLossTest`, `AliasOrderTest` | As strict or stricter. `StaleStateTest` still confirms disks after a reboot, through check2-1 |
 | `RebootScenarioTest`, `RoleFailureTest`, `PostponedExpiryTest`, `RetentionChangeTest`, `RestoredRetentionTest`, `BackupRestoreTest`, `ErasureTest`, `AggregateErasureTest`, `HeldClockAttemptTest`, `BatchEntryTest`, `EntrySplitterTest`, `SegmentFetcherTest` | As strict or stricter |
 | `CommandRulesTest` | **Slightly narrower:** it fixes the controller at n1 |
+| `MerchantStatisticsTest`, `EraseCommandTest`, `CongestedLinkTest`, `ZooKeeperServiceTest`, `AggregateFaultTest`, `AggregateQuorumTest`, `TopicReaderTest`, `TopicWatcherTest`, `FullDiskTest` | As strict or stricter |
+| `SimulatedErasures` | Stricter, but it exempts an id that expires between the job's end and the later flush |
+| `ThresholdFitTest` | **Weaker** at ae4e2b30: with five payments it asserted only that the feature is named, and `--force` and `policy set` skip that refusal |
 
 A third model compared the following with bb647977, or with the parent of the commit named, up to 0ec1f0a2:
 
@@ -206,8 +215,10 @@ It also changed these, which had become weaker, and ran them. No other model has
 ### Leads
 
 - Two runs on overloaded cores missed a repair limit of 120 s. One join was advancing slowly, and the other was not traced.
-- After `features retire --immediately` of an aggregate's input, a live `max` is still computed, but an import logs it as missing. Seen once.
 - Nodes of 0.4.0 on a restore of a finalized backup answer 503 instead of exiting. Seen once.
+- Seen once: `erase --feature` without `--output` acknowledges ids that it never saved, so after the purge a run with `--output` lists none.
+- By reading: a cut during a slow second commit of a policy drops its notice before the change gets its later time.
+- By reading: `addUnsavedIds` ignores the limit of 200,000 ids. A returning trainer applies lost ranges to payments that were sampled since. `nodes replace` takes a congested node for a dead one, and so skips its check of `under_replicated_count`.
 - Not run: backups during splits, the Java client across a restore, Kafka connectors during the rolling upgrade, and mixed releases on nine nodes.
 
 ### The network workload at full size
