@@ -86,6 +86,7 @@ By ID. The sections after this one have the earlier releases' bugs.
 - [gate-20: a loss of labels just after `models resume --real` was followed](0.4.1/gate-20-loss-after-a-real-change.md)
 - [gate-21: with a longest window of a few hours, the nowcast was 1 and models were refused](0.4.1/gate-21-short-window-refuses-models.md)
 - [gate-22: `models resume --real` during a backlog took the scores to a tenth](0.4.1/gate-22-real-change-accepts-a-backlog.md)
+- [gate-23: a pilot after an import scales a calibrated model (open)](0.4.1/gate-23-pilot-scales-a-calibrated-model.md)
 - [ingest-1: a label with only a date leaked into `fraud_count`](0.4.1/ingest-1-dated-label-leaks-into-fraud-count.md)
 - [ingest-2: `labels import` dropped `label_id` and `event_time`](0.4.1/ingest-2-import-drops-label-id.md)
 - [ingest-3: `payments import` gave a row's label to another use of its id](0.4.1/ingest-3-label-moves-to-reused-id.md)

@@ -146,3 +146,37 @@ Some tuning seeds missed the last target, such as seed 15 with 17%. `replay` gav
 
 - **Seed 3012** has 48 of the days. Fraud drifts upward during the only source's declared fault, and the ratio falls to 0.40. The nowcast was at 0.6, so the bound probably costs here.
 - **Seeds 3041 and 3046.** A source has a finding while a pinned model declines by a log-only feature. The gate then calibrates to the approved payments, and the ratio is 0.52 and 0.43 after the pin.
+
+## The last changes for 0.4.1, and seeds from 5001
+
+One model did this work. Seeds 3001 to 3050 and 4001 to 4050 became tuning seeds. The changes are [D9](../bugs/0.4.1/D9-ended-attack-stays-blocked.md), [gate-18](../bugs/0.4.1/gate-18-factor-raises-an-omitted-merchant.md),
+[gate-19](../bugs/0.4.1/gate-19-batches-move-the-level.md) and [gate-22](../bugs/0.4.1/gate-22-real-change-accepts-a-backlog.md). Each helps its own trigger. With replayed candidates, the gate's took seeds 3001 to 3050 from 229 days off to 204.
+
+| Not adopted | Days off by over 1.25, before and after |
+|---|---|
+| A mix of the served level and the nowcast, computed offline on 100 seeds | 430, and 423 with a quarter of the nowcast or 460 with half |
+| The square of the learner's weights by age, which more than halves its lag | 79 and 77, on 12 seeds with a random walk |
+
+Seeds 5001 to 5050 then ran once with declarations. The earlier code was not run on them, and sets of 50 seeds differ by more than these changes gain. The fix of gate-19's regression, which seed 5023 showed, came after this run.
+
+| Target | Result | |
+|---|---|---|
+| At most 5% of days off by over 1.25 | 11.1%, and 20.5% without the gate | Missed |
+| No run off by over 1.6 | 10 | Missed |
+| The gate takes no honest day beyond 1.25 | 16 days, 10 of them in [seed 5014](../bugs/0.4.1/gate-23-pilot-scales-a-calibrated-model.md) | Missed |
+| At most 10% of a blocked segment scores below the threshold | 20% and 12% in two runs with compromised merchants, at most 1% in the others | Missed |
+| The decline rate is within 25% of R from six hours after a change | Only three changes were measured, on three processes: 2.2% to 2.5% after an import with a new feature, 1.90% after a gap and 2.09% after a batch, for R = 2% | Not shown in general |
+| Average precision falls by at most 0.01 | Bank Marketing 0.654 and the claims 0.218, against 0.649 and 0.224 in 0.4.0. ULB and the handbook were not run | Met where run |
+| Each script passes on three new seeds | skew-2, skew-4 and estimate-2 passed on one, with the final code. Before the gate's changes, skew-6, skew-7 and workflow-6 passed on one, and skew-11 on two. skew-4's honest traffic ends with `feed_changed`, which was not analysed | Not shown |
+
+| Runs with | Count | Days off |
+|---|---:|---:|
+| A pilot | 10 | 97 |
+| Compromised merchants under a policy | 3 | 86 |
+| A fault of the only source | 2 | 33 |
+| None of these | 35 | 49 |
+
+The matrix also judges a pinned model's own scores, which no gate may change: 26 days of seed 4014.
+
+`CalendarLoad` played seeds 5001 to 5005 on clusters of three processes, three at once beside the matrix on 6 cores. 62 of 240 judged days were off by over 1.25.
+53 of them preceded the first model's first whole day: the three histories took until day 13 to 19 to load and train at that clock's speed. Of the other 187 days, 9 were off, 7 of them in a cold pilot.

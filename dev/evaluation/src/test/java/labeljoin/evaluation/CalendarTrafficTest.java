@@ -266,6 +266,22 @@ class CalendarTrafficTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "gate-23: the few labels of a pilot after an import scale a calibrated model",
+      withExceptions = AssertionError.class)
+  void aPilotAfterAnImportDoesNotScaleACalibratedModel() {
+    assertDays(
+        day -> assertThat(day.overallRatio()).isBetween(0.8, 1.25),
+        new Case(
+            "HISTORY WEEKLY_CYCLE WEEKLY_FILE PILOT PARTIAL_WEEKENDS EARLY_ATTACK",
+            5014,
+            15,
+            16,
+            16,
+            true));
+  }
+
+  @Test
   void isCalibratedWhileAFaultySourceOmitsALargeMerchant() {
     assertDays(
         day -> assertThat(day.ratio()).isBetween(0.8, 1.25),
