@@ -37,7 +37,7 @@ The rows build on each other. Most were measured in groups, in one run each; "sa
 | The join's row and position overwrite the scorer's in the memtable | A flush has 15 MB instead of 12. Written in the same minutes 509, 351, 476 → 374, 525, 386 B, which is within the merges' timing |
 | A directory keeps filter and offset in one cache line. Positions are not looked for in runs that have none. No fence for each row | No gain that the noise let show |
 | Snapshots of a distinct count belong to its output, not to a view, and one ends each step | Rebuilds for retries of the largest keys' minute: 718 → 41 in 62 s. All counts over 1 ms: 104 → 13 |
-| Half the pace of compaction while requests arrive. Without them, bulk writes wait for due merges from 8 runs on instead of 20 | The first 150 s after an import: 612 → 360 and 458 B (two runs). The import writes 133 to 139 B a row instead of 123 to 127. Its wall time was not measured |
+| Half the pace of compaction while requests arrive. Without them, bulk writes wait for due merges from 8 runs on instead of 20 | The first 150 s after an import: 612 → 360 and 458 B (two runs). The import writes 133 to 139 B a row instead of 123 to 127. At full size it [takes a third longer](../runs/where-the-time-goes.md#the-imports-wait-for-merges), and the calls after it take less CPU time |
 | No page at all is cached by a distinct count, sketches are reused, and repeated rows are compared undecoded | Same time: allocated 974, 989, 872 → 697, 745, 655 B; promoted 265, 204, 166 → 175, 165, 142 |
 | A sketch with few registers is packed, and a view starts from that of a shorter window | Trees loaded in the last 150 s: 42,000 → 25,000; in the 150 s before about 40,000 → 13,000. A large key's answer in those quarters: 104 → 69 and 71 → 42 µs |
 | A large run is unmapped in slices. The join decodes an open block's record in place | Not measured. The copy of the record was 5.7% of a node's allocation |

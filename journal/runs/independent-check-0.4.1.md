@@ -250,6 +250,23 @@ Runs 3 and 4 show [full-1](../bugs/0.4.1/full-1-many-large-keys-lack-values.md),
 Ten smaller runs on three shared cores passed their audits too: a kill, a pause, a wipe, a rolling restart, HTTP, unary gRPC, 20 hot cards, and keys that cross 256 rows. Requests failed only in the two that overloaded those cores: 39,071 at 12,000/s, and 13,327 at 8,000/s.
 Release 0.4.0 failed one audit of three there, with 23 wrong aggregates of large keys (`--cards 12000 --past-payments 280 --rate 1500 --seed 2`), and ad50a405 passed with the same options. The cause was not diagnosed, and may be the fixed network-1.
 
+### Latency and failover on idle cores
+
+A model ran `python3 -m checks local latency` and then `failover`, once each, at 1c5b5dfc on an otherwise idle VM of 32 vCPUs. **Both ran to their end and passed,** with their records and planted faults.
+
+| Phase of `latency` | p99, ms; the limit is 25 |
+|---|---|
+| The warm-up, which is not judged | 7.7 |
+| No fault | 6.8 |
+| A label replay | 8.9 |
+| A scorer is paused; it resumes | 9.3; 6.5 |
+| Every other role is paused; they resume | 4.0; 6.4 |
+| Every other role is killed; a scorer is killed too | 3.8; 3.9 |
+| That scorer has restarted | 4.8 |
+| Planted pauses, which must exceed the limit | 90.9 |
+
+After a kill, a pause and another kill, a joiner's failover took 1.4, 1.7 and 1.7 s against a limit of 5, and a trainer's 1.2, 3.7 and 3.1 s against 10.
+
 ## Other spellings of import files
 
 A model ran 77 variants of a payments CSV, 52 of a labels CSV and 42 of a labels NDJSON file through the import commands, and compared what the cluster stored. None was misread, and 67 were refused with their cause.

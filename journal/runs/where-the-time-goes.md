@@ -154,7 +154,7 @@ The limit of latency is the bare quorum log at the same bytes a second, on anoth
 
 **The target is missed, and two things became worse.**
 
-- **The history takes 38% longer.** With 10 million cards, [yielding](../decisions/bulk-writes-yield.md) alone cost nothing. So the suspect is that an import now [waits for due merges](../decisions/aggregates-shard-tasks.md), at the pace that yielding leaves them. That was not isolated.
+- **The history takes 38% longer.** With 10 million cards, [yielding](../decisions/bulk-writes-yield.md) alone cost nothing. So the suspect is that an import now [waits for due merges](../decisions/aggregates-shard-tasks.md), at the pace that yielding leaves them. [Later runs](#the-imports-wait-for-merges) confirmed that.
 - **On the host that took a third of the cores,** background writes fell behind: 45% of the replies lacked values, and the join lagged. No run of 0.4.0 met such a host here. An earlier one that lost 5 cores had 7% missing, so yielding may turn late replies into missing values.
 
 The reference workload, with `--protocol grpc-unary --seconds 45 --fault kill`, alternating on such a VM. Every audit passed. The CPU's median is 3% higher, much of it in `learner`, so "no worse" is not shown.
@@ -166,6 +166,36 @@ The reference workload, with `--protocol grpc-unary --seconds 45 --fault kill`, 
 | p50, ms | 4.2, 4.0, 4.0 | 4.2, 4.1, 3.9 |
 | p99, ms | 12.2, 11.8, 11.8 | 12.5, 11.3, 9.0 |
 | Requests over 25 ms | 8,080; 1,694; 4,392 | 1,830; 532; 2,258 |
+
+### The import's wait for merges
+
+Does `Compactor.OVERDUE_RUN_COUNT`, which went from 20 to 8, cause aggregates-12? A model alternated 1c5b5dfc with a variant that differs only in that constant, on an otherwise idle VM of 32 vCPUs. The pairs had the seeds 9201, 9202 and 9203.
+All six audits passed, with 5.1 to 8.9 million aggregates each, and no request failed.
+
+```sh
+bin/labeljoin bench --workload network --seconds 60 --warmup-seconds 30 --fault kill --seed 9201
+```
+
+| `OVERDUE_RUN_COUNT` | 8, as in 1c5b5dfc | 20 |
+|---|---|---|
+| **Importing and applying the history, s** | 298, 305, 290 | 221, 224, 226 |
+| Cores that the host took meanwhile | 0, 0.2, 0 | 0, 0.1, 0 |
+| Cores that it took from the warm-up to the audit's end | 0.1, **7.5**, 0.1 | 0, 0.1, 0 |
+| **`on_time_share`, %** | 94.9, **0.7**, 95.0 | 95.1, 91.0, 91.8 |
+| A request, p50, ms | 8.8, 65, 8.7 | 9.0, 11.3, 11.5 |
+| p99, ms | 47, 324, 46 | 44, 54, 101 |
+| Replies without values, % | 0, **47**, 0 | 0, 0, 0 |
+| The join's longest lag, s | 2.0, 17.6, 2.2 | 1.7, 2.0, 1.9 |
+| CPU of a call, µs | 158, 156, 159 | 162, 176, 170 |
+| Of that, `aggregates` | 42, 34, 40 | 45, 49, 47 |
+| Of that, compaction | 8.8, 5.0, 8.5 | 10.4, 10.9, 12.5 |
+
+**The suspect is confirmed, and the constant stays at 8.** With 20, the history takes 74 s or a quarter less, which is within the 201 to 233 s of 0.4.0 on another VM. But traffic then probably begins on unmerged runs, which were not counted. Against the two calm runs with 8, a call took 7% more CPU time
+on average, all three runs spent more on reads and compaction, and two of them had 8 to 9% of late replies instead of 5%. A cluster imports its history once, before it serves, and latency is the product's promise.
+
+The evidence for the cost is weaker than that for the gain: two calm runs against three, of which one was no later. The cost should end once the merges have caught up, but no run lasted over 90 s. No value between 8 and 20 was tried.
+
+The second run with 8 repeats the result on an overloaded host above. No run with 20 met such a host, so it says nothing about the constant. The calm runs are slightly worse than those of f7c329ac (96 and 97%, at 149 and 146 µs), but on another VM and with other seeds.
 
 ### The phases
 
