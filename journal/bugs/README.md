@@ -165,7 +165,7 @@ By ID. The sections after this one have the earlier releases' bugs.
 - [skew-3: the learner's fraud rate halved while an imported model declined by a log-only feature](0.4.1/skew-3-explored-payments-have-no-weight.md)
 - [skew-4: `--decline-rate 0.02` declined 19% while the newest frontier lagged](0.4.1/skew-4-threshold-fits-old-payments.md)
 - [skew-5: a rollback published a model that reads a retired feature](0.4.1/skew-5-rollback-reads-retired-feature.md)
-- [skew-6: a model of a new feature declined 30% instead of 2%](0.4.1/skew-6-threshold-ignores-a-new-feature.md)
+- [skew-6: a model of a new feature declined 30% instead of 2% (partly open)](0.4.1/skew-6-threshold-ignores-a-new-feature.md)
 - [skew-7: a decline rate got the threshold of another model](0.4.1/skew-7-decline-rate-races-with-a-version.md)
 - [skew-8: `policy clear` stopped publishing with `feed_silent`](0.4.1/skew-8-policy-clear-stops-publishing.md)
 - [skew-9: history with reversals caused a `feed_changed` that never ended](0.4.1/skew-9-imported-reversals-cause-feed-changed.md)

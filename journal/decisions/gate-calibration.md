@@ -167,7 +167,7 @@ Seeds 5001 to 5050 then ran once with declarations. The earlier code was not run
 | At most 10% of a blocked segment scores below the threshold | 20% and 12% in two runs with compromised merchants, at most 1% in the others | Missed |
 | The decline rate is within 25% of R from six hours after a change | Only three changes were measured, on three processes: 2.2% to 2.5% after an import with a new feature, 1.90% after a gap and 2.09% after a batch, for R = 2% | Not shown in general |
 | Average precision falls by at most 0.01 | Bank Marketing 0.654 and the claims 0.218, against 0.649 and 0.224 in 0.4.0. ULB and the handbook were not run | Met where run |
-| Each script passes on three new seeds | skew-2, skew-4 and estimate-2 passed on one, with the final code. Before the gate's changes, skew-6, skew-7 and workflow-6 passed on one, and skew-11 on two. skew-4's honest traffic ends with `feed_changed`, which was not analysed | Not shown |
+| Each script passes on three new seeds | skew-2, skew-4, skew-8 and estimate-2 passed on one, with the final code. Before the gate's changes, skew-6, skew-7 and workflow-6 passed on one, and skew-11 on two. skew-4's honest traffic ends with `feed_changed`, which was not analysed | Not shown |
 
 | Runs with | Count | Days off |
 |---|---:|---:|

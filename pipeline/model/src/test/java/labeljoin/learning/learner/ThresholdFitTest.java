@@ -87,6 +87,14 @@ class ThresholdFitTest {
         .hasValueSatisfying(reason -> assertThat(reason).contains("feature risk", "about 500"));
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "skew-6b: five payments with a new feature cannot contradict a threshold",
+      withExceptions = AssertionError.class)
+  void keepsTheRateIfFivePaymentsHaveANewFeature() {
+    assertThat(measureRateWithNewFeature(1, 5.0 / PAYMENT_COUNT, 1)).isBetween(0.01, 0.03);
+  }
+
   /** The feature is absent, or enough payments have followed its start. */
   @ParameterizedTest
   @ValueSource(doubles = {0, 0.03, 0.5, 1})
