@@ -114,7 +114,12 @@ class EraseCommandTest {
 
       // The restored cluster's erasure must apply to a second restore of its source's backup.
       runAdminCommand(
-          cluster, "erase", "--feature=card=none", "--output=" + directory.resolve("later.txt"));
+          cluster,
+          "erase",
+          "--feature=card=none",
+          "--output=" + directory.resolve("later.txt"),
+          "--ca-file=" + cluster.get().getDirectory().getAuthorityCertificate(),
+          "--token-file=" + cluster.get().getDirectory().getTokenFile("admin"));
       assertThat(readLineageId(directory.resolve("later.txt"))).isEqualTo(readLineageId(erasures));
     }
   }
