@@ -112,15 +112,18 @@ class EraseCommandTest {
       assertErased(earlierCut);
       assertThat(api.send("/v1/predictions/old", null).statusCode()).isEqualTo(404);
 
-      // The restored cluster's erasure must apply to a second restore of its source's backup.
-      runAdminCommand(
-          cluster,
-          "erase",
-          "--feature=card=none",
-          "--output=" + directory.resolve("later.txt"),
-          "--ca-file=" + cluster.get().getDirectory().getAuthorityCertificate(),
-          "--token-file=" + cluster.get().getDirectory().getTokenFile("admin"));
-      assertThat(readLineageId(directory.resolve("later.txt"))).isEqualTo(readLineageId(erasures));
+      // The restored cluster's erasures must apply to a second restore of its source's backup.
+      String output =
+          CommandRunner.runCommand(
+              List.of(
+                  "erase",
+                  "--feature=card=none",
+                  "--url=" + String.join(",", cluster.get().getScorerUrls()),
+                  "--ca-file=" + cluster.get().getDirectory().getAuthorityCertificate(),
+                  "--token-file=" + cluster.get().getDirectory().getTokenFile("admin")));
+      assertThat(output).contains("Erased 0");
+      assertThat(api.get("/v1/admin/erasures/1").get("lineage_id").asText())
+          .isEqualTo(readLineageId(erasures));
     }
   }
 
