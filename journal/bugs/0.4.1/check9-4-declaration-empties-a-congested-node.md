@@ -5,4 +5,5 @@
 - **check9-4.** A congested node counts as down. With the other zones' joiners lost, the command emptied its intact partitions: 100 of 100 predictions.
 - **Fix.** A verdict needs a round of failed probes that began after the peers had reached each other. The command gets 503 while any node sends heartbeats and is down, which also covers a node that the controller cannot call.
 - **Tests.** `CongestedLinkTest.theEndOfAnOutageIsNoCongestion` and `noDataIsDeclaredLostWhileACongestedNodeMayHoldIt` failed before. The tester's two scripts and its healed partitions passed once. With no false verdict, check9-4's script no longer reaches the refusal, so only the simulator shows that.
-- **Cost.** A verdict comes 1 to 2 s later. Such a node must be repaired or stopped before the command.
+- **A first version** asked the peers only after two failed rounds, and used each answer once. Under random loss, one of `CongestedLinkTest`'s cases then stalled the join for 11.3 s. They are now asked after one round, and an answer lasts 3 s. All of 30 further seeds pass, of which one failed with core2-7's own code.
+- **Cost.** A verdict comes about 1 s later. Such a node must be repaired or stopped before the command.

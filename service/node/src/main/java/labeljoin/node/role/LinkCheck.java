@@ -64,9 +64,13 @@ public final class LinkCheck {
   /** By zone, one bit for each of the latest probes, which is set if it failed. */
   private final Map<String, Integer> failureBitsByZone = new HashMap<>();
 
-  /** A peer that has reached the third zone since this node's probes began to fail. */
+  /**
+   * A peer that has reached the third zone at {@link #connectedMillis}, while this node's probes
+   * failed.
+   */
   private @Nullable String connectedPeerId;
 
+  private long connectedMillis;
   private long previousJoinedCut;
   private long unchangedRoundCount;
   private long congestedUntilMillis = Long.MIN_VALUE;
@@ -125,8 +129,10 @@ public final class LinkCheck {
       return;
     }
     // The end of an outage connects the peers too, so only later failures are this link's fault.
-    String successorId = connectedPeerId;
-    connectedPeerId = null;
+    String successorId =
+        context.getClock().getMonotonicMillis() - connectedMillis < PROBE_COUNT * INTERVAL_MILLIS
+            ? connectedPeerId
+            : null;
     CompletableFuture<?>[] probes =
         peerIdsByZone.entrySet().stream()
             .map(
@@ -137,15 +143,16 @@ public final class LinkCheck {
     loop.onComplete(
         CompletableFuture.allOf(probes),
         _ -> {
-          if (peerIdsByZone.keySet().stream().allMatch(this::isLinkFailing)) {
-            if (successorId != null
-                && failureBitsByZone.values().stream().allMatch(bits -> (bits & 1) != 0)) {
-              giveUpRoles(successorId);
-            }
-            List<String> peerIds = List.copyOf(peerIdsByZone.values());
-            comparePeers(peerIds.getFirst(), peerIds.getLast());
-            comparePeers(peerIds.getLast(), peerIds.getFirst());
+          if (failureBitsByZone.values().stream().anyMatch(bits -> (bits & 1) == 0)) {
+            return;
           }
+          if (successorId != null
+              && peerIdsByZone.keySet().stream().allMatch(this::isLinkFailing)) {
+            giveUpRoles(successorId);
+          }
+          List<String> peerIds = List.copyOf(peerIdsByZone.values());
+          comparePeers(peerIds.getFirst(), peerIds.getLast());
+          comparePeers(peerIds.getLast(), peerIds.getFirst());
         },
         _ -> {});
   }
@@ -187,7 +194,10 @@ public final class LinkCheck {
         context
             .getNetwork()
             .call(peerId, PROBE_NODE, new ProbeTarget(targetId), VERDICT_MILLIS, loop),
-        _ -> connectedPeerId = peerId,
+        _ -> {
+          connectedPeerId = peerId;
+          connectedMillis = context.getClock().getMonotonicMillis();
+        },
         _ -> {});
   }
 
