@@ -15,3 +15,12 @@ A model ran each case once, on three to six processes of one busy machine.
 | The testers' scripts of access-1 with its search of the files, access-2, replica-7 and restore-1 | Not run again | Pass |
 
 K36's undecodable batch, review-11 and review-12 ran only in the simulator.
+
+## New simulator seeds
+
+| Build | Seeds | Result |
+|---|---|---|
+| 555569c7 | 100 from each of 2,310,000 to 7,310,000, in steps of a million | All passed |
+| 9f5d7382 | 250 from each of 320,000 to 7,320,000, in steps of a million | 1,999 passed |
+
+Seed 7,320,149 failed in the simulated client, and that is not repaired. `SimulatedErasures` repeated a payment through the faults until it was 22.5 hours old, the retention had become 20 hours, and the client does not expect the 400 that rule 10 requires.
